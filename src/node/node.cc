@@ -16,13 +16,15 @@ constexpr size_t kEndpointsPerReportStep = 16;
 // An idle switch holds no pages, and those of one that sleeps this long leave the CPU's cache.
 constexpr Duration kMaxPageCacheIdleTime = 5ms;
 constexpr size_t kMinTurnsForSeparateSend = 32;
+// The range of a poll's turns, of about 2 us each. See journal/batch-feedback.md.
+constexpr size_t kMinTurnBudget = 32;
+constexpr size_t kMaxTurnBudget = 512;
 
 // One event, such as the failure of a peer, can wake a task of each of thousands of slices.
 size_t get_max_tasks_per_poll(Priority priority) {
   switch (priority) {
     case Priority::kForeground:
-      // About 250 us. Each poll costs a send to most peers, and every packet waits for about two.
-      return 128;
+      return kMaxTurnBudget;
     case Priority::kRelease:
     case Priority::kSend:
       return 1024;
@@ -145,7 +147,7 @@ class Node::Implementation {
   const ActivityMeter& get_activity() const { return context_.activity; }
   PauseDetector& get_pauses() { return context_.pauses; }
   PeerMonitor& get_monitor() { return monitor_; }
-  Time get_relay_time() { return dispatcher_.get_inbox().get_relay_time(); }
+  Inbox& get_inbox() { return dispatcher_.get_inbox(); }
 
   Time poll(Time now) {
     record_stall(now);
@@ -156,7 +158,7 @@ class Node::Implementation {
     if (should_flush_releases()) {
       outbox_.flush();
     }
-    run_stage(Priority::kForeground, now);
+    run_turns(now);
     run_stage(Priority::kSend, now);
     outbox_.flush();
     for (const Priority priority :
@@ -213,6 +215,15 @@ class Node::Implementation {
  private:
   void run_stage(Priority priority, Time now) {
     scheduler_.run_tasks(priority, now, get_max_tasks_per_poll(priority));
+  }
+
+  // Short polls keep commits from waiting behind turns, but each costs a send to most peers. They
+  // therefore grow for as long as they leave turns waiting.
+  void run_turns(Time now) {
+    scheduler_.run_tasks(Priority::kForeground, now, turn_budget_);
+    const bool has_backlog = scheduler_.count_queued_items(Priority::kForeground) > 0;
+    turn_budget_ = std::clamp(has_backlog ? turn_budget_ * 3 / 2 : turn_budget_ * 3 / 4,
+                              kMinTurnBudget, kMaxTurnBudget);
   }
 
   void add_switch_statistics(proto::LoadReport& report) const {
@@ -285,6 +296,7 @@ class Node::Implementation {
   std::vector<std::weak_ptr<FullReport>> full_reports_;
   RttProber rtt_prober_;
   FrameDispatcher dispatcher_;
+  size_t turn_budget_ = kMinTurnBudget;
   Time poll_time_{};
   Time poll_deadline_ = kNever;
   // The latest one that the rate limits' burst does not cover.
@@ -346,6 +358,11 @@ void Node::reopen_attachment(EndpointId id) {
 
 Time Node::poll(Time now) { return implementation_->poll(now); }
 
+Duration Node::exchange_batch_times(Duration batch_time) {
+  implementation_->get_outbox().set_batch_time(batch_time);
+  return implementation_->get_inbox().take_peer_batch_time();
+}
+
 absl::Status Node::check_work(Time now) const {
   return implementation_->get_scheduler().check_work(now);
 }
@@ -362,7 +379,7 @@ size_t Node::get_endpoint_count() const {
   return implementation_->get_endpoints().get_endpoint_count();
 }
 
-Time Node::get_relay_time() const { return implementation_->get_relay_time(); }
+Time Node::get_relay_time() const { return implementation_->get_inbox().get_relay_time(); }
 
 bool Node::is_peer_unreachable(Address address) const {
   return implementation_->get_monitor().get_suspects().contains(address);

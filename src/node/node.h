@@ -89,6 +89,9 @@ class Node {
   // Does a bounded amount of work and sends what it produced. Returns the next deadline: at most
   // `now` if work remains, kNever if there is none.
   Time poll(Time now);
+  // Reports the duration of the caller's batches to the peers. Returns the longest that a peer has
+  // reported since the last call.
+  Duration exchange_batch_times(Duration batch_time);
   // For tests, after poll(). See Scheduler::check_work().
   absl::Status check_work(Time now) const;
 

@@ -29,6 +29,13 @@ class BatchPolicy {
     return interval_ > Duration{} && activity.is_shared();
   }
 
+  // True if the thread has so many slices and packets that it would sleep only briefly between its
+  // batches. It spins instead: a woken thread may wait for a scheduler tick behind another.
+  bool is_dense(const ActivityMeter& activity) const {
+    return is_shared(activity) && !is_cpu_contended_ &&
+           activity.get_packet_rate() >= kDensePacketRate;
+  }
+
   // False if batches are so far apart that spinning would save a small part of the delay.
   bool allows_spinning(const ActivityMeter& activity, bool has_dedicated_cpu) const {
     return activity.is_urgent() && !is_shared(activity) && !is_cpu_contended_ &&
@@ -46,7 +53,10 @@ class BatchPolicy {
   // The earliest start of the batch after the one that began at `start`, for the node's `deadline`.
   Time get_next_start(const ActivityMeter& activity, Time start, Time deadline) const {
     if (is_shared(activity) && deadline > start) {
-      return start + std::min(interval_, activity.get_active_slice_count() * kIntervalPerSlice);
+      // Each packet of a chain waits for five batches of hosts, and for one of a gateway.
+      const Duration dense_interval = is_gateway_ ? get_tick() : interval_ / 3;
+      const Duration interval = is_dense(activity) ? dense_interval : interval_;
+      return start + std::min(interval, activity.get_active_slice_count() * kIntervalPerSlice);
     }
     // A commit waits for the backup.
     const Duration interval = is_gateway_ ? interval_ : interval_ / 2;
@@ -66,12 +76,16 @@ class BatchPolicy {
     return is_gateway_ && period > Duration{} ? period - unix_time % period : Duration{};
   }
 
-  // A gateway with many busy slices polls their ports, each with its own period.
-  IngressPolicy get_ingress_policy(const ActivityMeter& activity) const {
+  // A gateway with many busy slices polls their ports, each with its own period. `batch_time` is
+  // the longest of its own and its peers'. A packet waits for several such batches anyway, so
+  // periods in proportion to them add little delay, and leave a loaded switch fewer log records.
+  IngressPolicy get_ingress_policy(const ActivityMeter& activity, Duration batch_time) const {
     if (interval_ == Duration{} || is_cpu_contended_ || count_shared_intervals(activity) == 0) {
-      return {.tick = interval_};
+      return {.tick = get_tick()};
     }
-    return {.delay_per_read = kDelayPerRead, .tick = interval_};
+    batch_time = std::max(batch_time, get_tick());
+    return {.delay_per_read = batch_time * batch_time.count() / kPacketInterval.count() / 2,
+            .tick = get_tick()};
   }
 
  private:
@@ -82,7 +96,11 @@ class BatchPolicy {
   // Or else this many packets per second.
   static constexpr int64_t kBulkPacketRate = 100'000;
   static constexpr int64_t kMaxIntervalCount = 4;
-  static constexpr Duration kDelayPerRead = 8ms;
+  static constexpr int64_t kDensePacketRate = 150'000;
+  // A port whose packets are this far apart is read once per batch time.
+  static constexpr Duration kPacketInterval = 3500ns;
+
+  Duration get_tick() const { return interval_ / 2; }
 
   static int64_t count_shared_intervals(const ActivityMeter& activity) {
     return std::min({kMaxIntervalCount, activity.get_active_slice_count() / kSlicesPerInterval,

@@ -1,6 +1,7 @@
 #include "switch/packet_loop.h"
 
 #include <fcntl.h>
+#include <immintrin.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -96,9 +97,7 @@ void PacketLoop::run() {
       return;
     }
     const Time batch_end = read_clock();
-    busy_time_meter_.record_batch(
-        batch_end - batch_start_,
-        attachment_context_.has_value() || batch_policy_.is_shared(node_.get_activity()));
+    measure_batch(batch_end);
     wait_for_next_batch(pace_batches(batch_end, deadline), deadline);
     // The clock is read before the tunnel socket, so the node has every datagram that arrived
     // before `now_` even if this thread is preempted in between.
@@ -138,8 +137,9 @@ void PacketLoop::dispatch_input() {
     return;
   }
   IngressScheduler& scheduler = attachment_context_->ingress_scheduler;
-  scheduler.poll_sources(batch_policy_.get_ingress_policy(node_.get_activity()), now_,
-                         now_ + (read_unix_time() - read_clock()));
+  scheduler.poll_sources(batch_policy_.get_ingress_policy(node_.get_activity(),
+                                                          batch_time_meter_.get_max_batch_time()),
+                         now_, now_ + (read_unix_time() - read_clock()));
   poller_.dispatch_events();
   next_port_poll_time_ = scheduler.get_deadline();
   node_.report_waiting_port(scheduler.find_oldest_read_time(), now_);
@@ -166,6 +166,16 @@ Time PacketLoop::process_batch() {
                    {deadline, next_port_poll_time_, next_tick_time_, closed_ports_.get_deadline()});
 }
 
+void PacketLoop::measure_batch(Time end) {
+  const bool is_shared = batch_policy_.is_shared(node_.get_activity());
+  busy_time_meter_.record_batch(end - batch_start_, attachment_context_.has_value() || is_shared);
+  if (batch_time_meter_.record_batch(batch_start_, end)) {
+    // The batches of a few slices are long because of their packets, which no ingress period saves.
+    batch_time_meter_.finish_window(
+        end, node_.exchange_batch_times(is_shared ? batch_time_meter_.get_batch_time() : 0us));
+  }
+}
+
 void PacketLoop::run_tick() {
   if (!handlers_.on_tick()) {
     next_tick_time_ = now_ + kTickStepInterval;
@@ -185,8 +195,18 @@ Time PacketLoop::pace_batches(Time now, Time deadline) {
   if (remainder < kMinPacingSleep || drain_time_ != now_ || deadline <= now_) {
     return now;
   }
-  std::this_thread::sleep_for(remainder);
-  return read_clock();
+  if (!batch_policy_.is_dense(node_.get_activity()) ||
+      remainder > spin_policy_.get_spin_duration(now)) {
+    std::this_thread::sleep_for(remainder);
+    return read_clock();
+  }
+  for (const Time end = now + remainder; now < end;) {
+    // Leaves the core's execution units to its other hardware thread.
+    _mm_pause();
+    const Time iteration_start = std::exchange(now, read_clock());
+    spin_policy_.record_spin_iteration(iteration_start, now, count_preemptions);
+  }
+  return now;
 }
 
 void PacketLoop::wait_for_next_batch(Time now, Time deadline) {

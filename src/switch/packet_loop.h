@@ -8,6 +8,7 @@
 #include "io/tunnel_socket.h"
 #include "node/node.h"
 #include "switch/batch_policy.h"
+#include "switch/batch_time_meter.h"
 #include "switch/busy_time_meter.h"
 #include "switch/contention_policy.h"
 #include "switch/fault_guard.h"
@@ -74,8 +75,9 @@ class PacketLoop final : private Host {
   // Processes one batch of input. Returns the next deadline.
   Time process_batch();
   void dispatch_input();
+  void measure_batch(Time end);
   void run_tick();
-  // Sleeps until the BatchPolicy allows the next batch. Returns the time afterwards.
+  // Waits until the BatchPolicy allows the next batch. Returns the time afterwards.
   Time pace_batches(Time now, Time deadline);
   void wait_for_next_batch(Time now, Time deadline);
   void wait_for_work(Time now, Time deadline);
@@ -144,6 +146,7 @@ class PacketLoop final : private Host {
   Time drain_time_{};
   Time next_tick_time_{};
   BusyTimeMeter busy_time_meter_;
+  BatchTimeMeter batch_time_meter_;
   bool is_stopped_ = false;
   // Exists during run().
   std::unique_ptr<FaultGuard> guard_;

@@ -68,6 +68,7 @@ bool Inbox::handle_frames(MutableBytes datagram, Time now, Time arrival_time) {
     frame.header = read_frame_header(reader);
   } while (frame.header.type != FrameHeader::Type::kPadding);
   if (is_authentic) {
+    peer_batch_time_ = std::max<uint32_t>(peer_batch_time_, frame.datagram.batch_time);
     monitor_.handle_datagram(sender, summary_, now);
   }
   return is_authentic;

@@ -49,6 +49,8 @@ class Inbox {
   }
 
   Time get_relay_time() const { return relay_.get_forward_time(); }
+  // The longest that an authentic datagram has reported since the last call.
+  Duration take_peer_batch_time() { return std::exchange(peer_batch_time_, 0) * kBatchTimeUnit; }
 
  private:
   void request_proof(const SliceCipher& cipher, Address sender);
@@ -69,6 +71,7 @@ class Inbox {
   DropCounters& drops_;
   // Of the datagram being handled.
   DatagramSummary summary_{};
+  uint32_t peer_batch_time_ = 0;
   Relay relay_{outbox_};
 };
 

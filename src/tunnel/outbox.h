@@ -66,6 +66,12 @@ class Outbox {
   void set_time(Time now) { now_ = now; }
   Time get_time() const { return now_; }
   void set_stall(Duration stall) { header_.stall_us = static_cast<uint32_t>(stall / 1us); }
+  // See DatagramHeader.
+  void set_batch_time(Duration time) {
+    header_.batch_time = feature_level_ >= kBatchTimeFeatureLevel
+                             ? std::min<int64_t>(time / kBatchTimeUnit, UINT8_MAX)
+                             : 0;
+  }
   // `listener` is called for each new tunnel to another switch.
   void set_tunnel_listener(std::function<void(Tunnel&)> listener) {
     tunnel_listener_ = std::move(listener);

@@ -14,6 +14,8 @@
 #include <cstdint>
 
 #include "base/address.h"
+#include "base/feature_level.h"
+#include "base/time.h"
 #include "base/time.h"
 #include "base/view.h"
 
@@ -43,6 +45,9 @@ struct PathAck {
 // In the order of urgency. kDeferred allows kDeferredAckDelay.
 enum class AckRequest : uint8_t { kNone, kDeferred, kDelayed, kImmediate };
 
+inline constexpr Duration kBatchTimeUnit = 8us;
+inline constexpr FeatureLevel kBatchTimeFeatureLevel = 5;
+
 struct DatagramHeader {
   uint8_t version;
   AckRequest ack_request;
@@ -52,7 +57,10 @@ struct DatagramHeader {
   // Counts the sender's datagrams to this destination. Unused in an MTU probe.
   uint32_t number;
   // How long the sender's thread has recently stalled.
-  uint32_t stall_us;
+  uint32_t stall_us : 24;
+  // How long its batches take, in kBatchTimeUnit. Zero below kBatchTimeFeatureLevel, where a peer
+  // would read it as a stall.
+  uint32_t batch_time : 8;
   PathAck ack;
 };
 

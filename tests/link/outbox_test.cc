@@ -44,6 +44,21 @@ TEST(OutboxTest, DeferredDatagramsEncryptToTheSameBytesAfterTheirSlicesAreDelete
   EXPECT_TRUE(std::ranges::equal(detached.encrypt_frames(), expected));
 }
 
+// A switch of level 4 reads the bits of `batch_time` as part of `stall_us`.
+TEST(OutboxTest, WritesTheBatchTimeOnlyFromItsFeatureLevelOn) {
+  for (const auto& [level, expected] : {std::pair(4U, 700U), std::pair(5U, 700U | 50U << 24)}) {
+    HeapPageAllocator allocator;
+    uint32_t word = 0;
+    Outbox outbox({.feature_level = level}, allocator, [&](Address, Bytes datagrams, size_t) {
+      word = load<uint32_t>(&datagrams[offsetof(DatagramHeader, number) + sizeof(uint32_t)]);
+    });
+    outbox.set_stall(700us);
+    outbox.set_batch_time(400us);
+    send_messages(outbox);
+    EXPECT_EQ(word, expected) << "level " << level;
+  }
+}
+
 TEST(OutboxTest, UnsentFramesOwnTheirKeys) {
   HeapPageAllocator allocator;
   Outbox outbox({}, allocator, [](Address, Bytes, size_t) {});

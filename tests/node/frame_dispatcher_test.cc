@@ -10,7 +10,7 @@ namespace zinnia::frame_dispatcher_test {
 namespace {
 
 constexpr size_t kSliceCount = 200;
-// The first packet of a slice takes several work items.
+// On average over a burst. The first packet of a slice takes several work items.
 constexpr size_t kMinSlicesPerPoll = 32;
 
 class FrameDispatcherTest : public testing::Test {
@@ -37,10 +37,11 @@ class FrameDispatcherTest : public testing::Test {
   WideFabric fabric_{kSliceCount, allocator_};
 };
 
-TEST_F(FrameDispatcherTest, ServesABurstOfSlicesInGroupsWithoutSleeping) {
+TEST_F(FrameDispatcherTest, ServesABurstOfSlicesInGrowingGroupsWithoutSleeping) {
   send_packet_in_every_slice();
-  EXPECT_GE(count_served_slices(), kMinSlicesPerPoll);
-  EXPECT_LT(count_served_slices(), kSliceCount / 2);
+  const size_t first_count = count_served_slices();
+  EXPECT_GT(first_count, 0);
+  EXPECT_LT(first_count, kMinSlicesPerPoll);
   for (size_t poll_count = 1; count_served_slices() < kSliceCount; ++poll_count) {
     ASSERT_LT(poll_count * kMinSlicesPerPoll, kSliceCount);
     ASSERT_LE(fabric_.machines[WideFabric::kPrimary].deadline, fabric_.recorded_turns.back().now);

@@ -54,12 +54,37 @@ TEST(BatchPolicyTest, IngressTimesAreMultiplesOfThePeriod) {
 
 TEST(BatchPolicyTest, OnlyManyBusySlicesMakeAGatewayPollItsPorts) {
   BatchPolicy policy(300us, true);
-  EXPECT_GT(policy.get_ingress_policy(create_activity(8, 500)).delay_per_read, 0us);
-  EXPECT_EQ(policy.get_ingress_policy(create_activity(7, 10'000)).delay_per_read, 0us);
-  EXPECT_EQ(policy.get_ingress_policy(create_activity(200, 499)).delay_per_read, 0us);
-  EXPECT_EQ(BatchPolicy(0us, true).get_ingress_policy(create_activity(8, 500)).delay_per_read, 0us);
+  EXPECT_GT(policy.get_ingress_policy(create_activity(8, 500), 0us).delay_per_read, 0us);
+  EXPECT_EQ(policy.get_ingress_policy(create_activity(7, 10'000), 0us).delay_per_read, 0us);
+  EXPECT_EQ(policy.get_ingress_policy(create_activity(200, 499), 0us).delay_per_read, 0us);
+  EXPECT_EQ(BatchPolicy(0us, true).get_ingress_policy(create_activity(8, 500), 0us).delay_per_read,
+            0us);
   policy.set_cpu_contended(true);
-  EXPECT_EQ(policy.get_ingress_policy(create_activity(8, 500)).delay_per_read, 0us);
+  EXPECT_EQ(policy.get_ingress_policy(create_activity(8, 500), 0us).delay_per_read, 0us);
+}
+
+TEST(BatchPolicyTest, IngressPeriodsAreProportionalToTheBatchTime) {
+  const auto get_delay_per_read = [](Duration batch_time) {
+    return BatchPolicy(300us, true)
+        .get_ingress_policy(create_activity(60, 5000), batch_time)
+        .delay_per_read;
+  };
+  // A period grows with the square root of this delay.
+  EXPECT_EQ(get_delay_per_read(700us), 4 * get_delay_per_read(350us));
+  EXPECT_EQ(get_delay_per_read(0us), get_delay_per_read(150us));
+}
+
+TEST(BatchPolicyTest, ADenseSwitchHasShortIntervalsUnlessItsCpuIsContended) {
+  const ActivityMeter activity = create_activity(60, 1500);
+  BatchPolicy policy(300us, false);
+  EXPECT_TRUE(policy.is_dense(activity));
+  EXPECT_FALSE(policy.is_dense(create_activity(60, 1499)));
+  EXPECT_FALSE(policy.is_dense(create_activity(7, 10'000)));
+  EXPECT_EQ(policy.get_next_start(activity, 1s, kNever), 1s + 100us);
+  EXPECT_EQ(BatchPolicy(300us, true).get_next_start(activity, 1s, kNever), 1s + 150us);
+  policy.set_cpu_contended(true);
+  EXPECT_FALSE(policy.is_dense(activity));
+  EXPECT_EQ(policy.get_next_start(activity, 1s, kNever), 1s + 300us);
 }
 
 TEST(BatchPolicyTest, OnlyDenseInputMakesASharedSwitchTimerDriven) {
