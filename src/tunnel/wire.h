@@ -16,7 +16,6 @@
 #include "base/address.h"
 #include "base/feature_level.h"
 #include "base/time.h"
-#include "base/time.h"
 #include "base/view.h"
 
 namespace zinnia {
