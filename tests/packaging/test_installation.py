@@ -45,6 +45,14 @@ def test_package_runs_the_demo_and_plots_it(prefix, tmp_path):
     assert len(curves) == 3 and all(len(points.split()) > 20 for points in curves)
 
 
+def test_package_compiles_and_runs_a_tenants_program(prefix, tmp_path):
+    run_program(prefix / "bin/zinnia", "validate", "-f", prefix / "share/zinnia/examples/programs",
+                cwd=tmp_path)
+    assert "PASS: " in run_program(prefix / "bin/zinnia-lab", "run",
+                                   prefix / "share/zinnia/scenarios/ci/program-isolation.yaml",
+                                   cwd=tmp_path)
+
+
 def test_package_declares_its_dependencies(package):
     dependencies = run_program("dpkg-deb", "--field", package, "Depends")
     assert all(name in dependencies for name in ("etcd-server", "libipsec-mb1", "libprotobuf"))

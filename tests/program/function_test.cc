@@ -1,6 +1,7 @@
 #include <cerrno>
 #include <random>
 
+#include "function/program/program_clock.h"
 #include "packet/fragment.h"
 #include "program/program_fixture.h"
 
@@ -265,6 +266,33 @@ TEST(ProgramTrace, ShowsTheStepsAndChangesNothing) {
   EXPECT_EQ(vswitch.run_command({})[0], 2);
 }
 
+TEST(ProgramTrace, TheNotesOfALongRunAreBounded) {
+  ProgramVSwitch vswitch(
+      make_program_config("faulty.c", "print_forever", "", "program_instructions: 65536"));
+  std::vector<std::string> notes;
+  vswitch.pipeline.record_notes(&notes);
+  vswitch.send_frames({build_command({})});
+  ASSERT_THAT(notes.size(), testing::AllOf(testing::Gt(3), testing::Lt(400)));
+  EXPECT_EQ(notes[2], "print step 2 of -1, 100% ff");
+  EXPECT_EQ(notes.end()[-2], "further steps are omitted");
+}
+
+// A module need not come from a compiler.
+TEST(ProgramCounters, OnlyTheFirst64FieldsAreReadWhateverTheirNames) {
+  proto::VSwitchConfig config = make_program_config("counter.c", "");
+  proto::ProgramSpec& program = *config.mutable_functions(0)->mutable_program();
+  proto::ProgramModule module = bpf::decode_module(program.module()).value();
+  bpf::TableDeclaration& totals = *module.mutable_tables(1);
+  totals.set_max_entries(1000);
+  *totals.mutable_value() = parse_message<bpf::Layout>(
+      "size: 8 fields {size: 4 format: FORMAT_UNSIGNED} fields {offset: 4 size: 4 format: "
+      "FORMAT_UNSIGNED}");
+  program.set_module(bpf::encode_module(module));
+  const auto counters = ProgramVSwitch(config).read_counters();
+  EXPECT_TRUE(counters.contains("totals[31]"));
+  EXPECT_FALSE(counters.contains("totals[32]"));
+}
+
 TEST(ProgramUpdates, AMapKeepsItsEntriesWithItsIdAlsoThroughAnUndo) {
   const std::string settings = "tables {name: 'sources' value_capacity: 32}";
   const proto::VSwitchConfig config = make_program_config("counter.c", "", settings);
@@ -356,6 +384,23 @@ TEST(ProgramShards, CountsAndTimesEqualThoseOfOneShard) {
     EXPECT_EQ(statistics[0].counters().at("totals.packets"), kSourceCount * kRoundCount);
     EXPECT_EQ(statistics[0].flow_count(), kSourceCount);
   }
+}
+
+// The estimate of the offset between two shards' clocks may be too high.
+TEST(ProgramShards, TheTimeOfABucketDoesNotDecreaseInATransfer) {
+  HeapPageAllocator allocator;
+  StateStore source(allocator);
+  StateStore target(allocator);
+  const Time former_time = ProgramClock(source, 1).read_time(10s, 7);
+  const RawTable& table = *source.find_table({1, kFirstAuxiliaryTableIndex});
+  ProgramClock clock(target, 1);
+  table.scan_entries(0, 1, [&](Slot, const uint8_t* stored) {
+    ByteVector entry(stored, stored + table.get_entry_size());
+    ProgramClock::import_entry(entry.data(), {.clock = 500s, .offset = 491s});
+    target.find_table(table.get_id())->write_entry(entry.data());
+  });
+  EXPECT_EQ(clock.read_time(500s, 7), former_time);
+  EXPECT_EQ(clock.read_time(503s, 7), former_time + 2s);
 }
 
 TEST(ProgramShards, RefusalsNameTheirCause) {

@@ -144,6 +144,7 @@ void Invocation::begin_batch(ProgramEnvironment& environment, const PacketBatch&
   batch_ = &batch;
   expiry_tick_ = get_tick(batch.get_expiry_clock());
   time_.reset();
+  note_bytes_ = 0;
   is_probing_ = false;
   context_ = {.ingress_ifindex = get_port_number(batch.get_side())};
   const LoadedProgram& program = *environment.program;
@@ -172,7 +173,6 @@ XdpAction Invocation::run_program(const PacketView& view, uint32_t budget) {
   sent_frames_.clear();
   is_resized_ = false;
   redirect_side_.reset();
-  note_count_ = 0;
   bucket_ =
       environment_->steering ? environment_->steering->get_bucket(view, batch_->get_side()) : 0;
   map_frame(view.get_frame());
@@ -201,8 +201,8 @@ void Invocation::prefetch_entries(std::span<const Packet> packets, uint32_t budg
 }
 
 void Invocation::add_note(std::string note) {
-  environment_->notes->push_back(++note_count_ < kMaxNotes ? std::move(note)
-                                                           : "further steps are omitted");
+  note_bytes_ += note.size();
+  environment_->notes->push_back(records_notes() ? std::move(note) : "further steps are omitted");
 }
 
 Bytes Invocation::read_buffer(uint32_t address, uint32_t size) {

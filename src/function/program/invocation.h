@@ -68,7 +68,9 @@ class Invocation {
   std::span<SentFrame> get_sent_frames() { return sent_frames_; }
 
   // True while add_note() has an effect.
-  bool records_notes() const { return environment_->notes != nullptr && note_count_ < kMaxNotes; }
+  bool records_notes() const {
+    return environment_->notes != nullptr && note_bytes_ < kMaxNoteBytes;
+  }
   void add_note(std::string note);
 
   // A hash map with fewer entries is probably in the cache.
@@ -87,7 +89,8 @@ class Invocation {
   static constexpr size_t kHeadroom = 256;
   // A reassembled datagram, with its Ethernet and IPv6 headers.
   static constexpr size_t kMaxInputSize = 65536 + 128;
-  static constexpr size_t kMaxNotes = 100;
+  // For each batch, because a trace runs on the packet thread.
+  static constexpr size_t kMaxNoteBytes = 8192;
   static constexpr size_t kMaxProbeCount = RawTable::kMaxPrefetchCount;
 
   Invocation();
@@ -150,7 +153,7 @@ class Invocation {
   std::optional<Side> redirect_side_;
   // Of the batch, if the program has no buckets.
   std::optional<Time> time_;
-  size_t note_count_ = 0;
+  size_t note_bytes_ = 0;
   std::vector<SentFrame> sent_frames_;
   Transaction transaction_;
   const ProgramTable* probed_table_ = nullptr;

@@ -119,9 +119,13 @@ proto::DropReason Invocation::admit_entry(ProgramTable& table) {
                              0);
   };
   // The limiter reclaims only tables with the function's own ID.
+  const auto is_at_limit = [&] {
+    return environment_->max_flow_count != 0 && count_flows() >= environment_->max_flow_count;
+  };
+  bool needs_room = is_at_limit();
   for (ProgramTable& other : environment_->tables) {
-    while (environment_->max_flow_count != 0 && count_flows() >= environment_->max_flow_count &&
-           other.get_storage() != nullptr && other.get_storage()->reclaim_entries()) {
+    while (needs_room && other.get_storage() != nullptr && other.get_storage()->reclaim_entries()) {
+      needs_room = is_at_limit();
     }
   }
   return environment_->limiter.admit_flow(count_flows, *batch_);

@@ -9,21 +9,16 @@ constexpr Duration kInitialUptime = 24h;
 }  // namespace
 
 Time ProgramClock::read_time(const BatchTime& time, std::optional<Bucket> bucket) {
-  const auto latest = entries_.find_stored_entry(kLatestTimeKey);
-  uint64_t result = std::max(std::min(time.arrival.latest, time.clock), Time{}).count();
-  if (latest && latest->value.nanoseconds >= result) {
-    result = latest->value.nanoseconds;
-  } else {
-    entries_.write_entry(latest, kLatestTimeKey, {result, 0}, kNoDeadline);
+  const uint64_t key = bucket.value_or(kMaxBucketCount);
+  const auto entry = entries_.find_stored_entry(key);
+  Value value = entry ? entry->value : Value{static_cast<uint64_t>(kInitialUptime.count())};
+  const uint64_t arrival_ns =
+      std::max(std::min(time.arrival.latest, time.clock), Time{}).count() + value.offset_ns;
+  if (arrival_ns > value.latest_ns) {
+    value.latest_ns = arrival_ns;
+    entries_.write_entry(entry, key, value, kNoDeadline);
   }
-  if (bucket.has_value()) {
-    if (const auto offset = entries_.find_stored_entry(*bucket)) {
-      result += offset->value.nanoseconds;
-    } else {
-      entries_.write_entry(offset, *bucket, {}, kNoDeadline);
-    }
-  }
-  return Time(result + kInitialUptime.count());
+  return Time(uint64_t{value.latest_ns});
 }
 
 EntryScope ProgramClock::get_entry_scope(const uint8_t* entry) {

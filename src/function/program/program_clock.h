@@ -9,8 +9,8 @@
 namespace zinnia {
 
 // The time that a program reads: the arrival of its packet at the gateway, so that a pause causes
-// no burst. It never decreases, also across a failover. Each bucket has an offset that transfers
-// with its entries, so the times in those stay comparable on the clock of another shard.
+// no burst. Each bucket has its own, which never decreases and transfers with the bucket's entries.
+// The times in those therefore stay comparable after a failover, and on the clock of another shard.
 class ProgramClock {
  public:
   ProgramClock(StateStore& store, uint64_t function_id)
@@ -25,13 +25,13 @@ class ProgramClock {
 
  private:
   struct [[gnu::packed]] Value {
-    // Wraps around, because it may come from another shard.
-    uint64_t nanoseconds;
+    // From the vswitch's clock, modulo 2^64.
+    uint64_t offset_ns;
+    uint64_t latest_ns;
     uint32_t reserved;
   };
-  // The key of the latest time. Each other key is a bucket, and has its offset.
-  static constexpr uint64_t kLatestTimeKey = kMaxBucketCount;
 
+  // By bucket, or with the only key kMaxBucketCount.
   Table<uint64_t, Value> entries_;
 };
 

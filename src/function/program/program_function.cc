@@ -9,6 +9,8 @@
 namespace zinnia {
 namespace {
 
+// The packet thread reads them for each load report.
+constexpr size_t kMaxExportedFieldCount = 64;
 // Further ones count only in the total.
 constexpr size_t kMaxTrapSiteCount = 16;
 // A program usually reaches its first lookup long before.
@@ -206,8 +208,10 @@ std::string ProgramFunction::describe_trap(const TrapSite& site) const {
 }
 
 void ProgramFunction::read_statistics(proto::FunctionStatistics& statistics) const {
+  size_t field_count = kMaxExportedFieldCount;
   for (const ProgramTable& table : environment_.tables) {
     table.read_statistics(statistics);
+    table.read_counters(field_count, statistics);
   }
   // The notes of a trace already have the rest.
   if (environment_.notes != nullptr) {

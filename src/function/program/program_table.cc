@@ -7,8 +7,6 @@
 namespace zinnia {
 namespace {
 
-// Of one program. Each load report has them.
-constexpr size_t kMaxExportedCounterCount = 64;
 constexpr size_t kCounterEntriesPerStep = 64;
 
 size_t round_up_to_word(size_t size) { return (size + 7) / 8 * 8; }
@@ -86,28 +84,26 @@ void ProgramTable::read_statistics(proto::FunctionStatistics& statistics) const 
   statistics.set_flow_count(statistics.flow_count() +
                             (has_limited_entries() ? storage_->get_own_entry_count() : 0));
   statistics.set_state_bytes(statistics.state_bytes() + storage_->get_storage().get_memory_bytes());
-  if (!has_counters()) {
+}
+
+void ProgramTable::read_counters(size_t& field_count, proto::FunctionStatistics& statistics) const {
+  const auto& fields = settings_.declaration.value().fields();
+  if (!has_counters() || fields.empty()) {
     return;
   }
-  auto& counters = *statistics.mutable_counters();
-  for (uint64_t index = 0; index < std::min<size_t>(max_entry_count_, kMaxExportedCounterCount);
-       ++index) {
+  for (uint64_t index = 0; index < max_entry_count_ && field_count > 0; ++index) {
     const Slot slot = storage_->find_slot(view_object(index).data());
-    for (const bpf::Layout::Field& field : settings_.declaration.value().fields()) {
-      if (counters.size() >= kMaxExportedCounterCount) {
-        return;
-      }
+    const Bytes value = get_value(slot == kNoSlot ? kZeroEntry.data()
+                                                  : storage_->get_storage().slots.get_entry(slot));
+    for (auto field = fields.begin(); field != fields.end() && field_count > 0;
+         ++field, --field_count) {
       // An overlay has only the entries that a traced packet has used.
-      if (slot == kNoSlot && storage_->has_base()) {
-        break;
-      }
-      if (field.format() == bpf::Layout::Field::FORMAT_UNSIGNED) {
-        counters[fmt::format("{}{}{}{}", settings_.declaration.name(),
-                             max_entry_count_ == 1 ? "" : fmt::format("[{}]", index),
-                             field.name().empty() ? "" : ".", field.name())] =
-            slot == kNoSlot ? 0
-                            : bpf::read_integer(
-                                  field, get_value(storage_->get_storage().slots.get_entry(slot)));
+      if (field->format() == bpf::Layout::Field::FORMAT_UNSIGNED &&
+          (slot != kNoSlot || !storage_->has_base())) {
+        (*statistics.mutable_counters())[fmt::format(
+            "{}{}{}{}", settings_.declaration.name(),
+            max_entry_count_ == 1 ? "" : fmt::format("[{}]", index),
+            field->name().empty() ? "" : ".", field->name())] = bpf::read_integer(*field, value);
       }
     }
   }

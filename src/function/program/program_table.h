@@ -15,6 +15,7 @@ class ProgramTable final : public Function {
   // The key, a bucket, the value and the deadline, with padding.
   static constexpr size_t kMaxStoredKeySize = bpf::kMaxKeySize + 8;
   static constexpr size_t kMaxEntrySize = kMaxStoredKeySize + bpf::kMaxValueSize + 8;
+  static constexpr std::array<uint8_t, kMaxEntrySize> kZeroEntry{};
 
   // `settings` outlives this object.
   ProgramTable(StateStore& store, uint64_t id, const ProgramTableSettings& settings);
@@ -76,6 +77,9 @@ class ProgramTable final : public Function {
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   // Adds to `statistics`, which is that of the program.
   void read_statistics(proto::FunctionStatistics& statistics) const override;
+  // Adds the unsigned fields among the first `field_count` of a per-CPU array, and lowers that
+  // number.
+  void read_counters(size_t& field_count, proto::FunctionStatistics& statistics) const;
 
  private:
   static constexpr uint32_t kMaxSmallArraySize = 256;

@@ -3,8 +3,6 @@
 namespace zinnia {
 namespace {
 
-constexpr std::array<uint8_t, ProgramTable::kMaxEntrySize> kZeroEntry{};
-
 // The sizes are known only at run time, and a library call costs more than these few words.
 bool have_equal_words(const uint8_t* left, const uint8_t* right, size_t begin, size_t end) {
   uint64_t difference = 0;
@@ -30,9 +28,9 @@ Transaction::Change find_change(const Transaction::Entry& entry) {
   if (!entry.exists) {
     return entry.stored != nullptr ? kDeletion : kNone;
   }
-  const bool is_unchanged =
-      have_equal_words(bytes, entry.stored != nullptr ? entry.stored : kZeroEntry.data(),
-                       storage.get_key_size(), storage.get_entry_size());
+  const bool is_unchanged = have_equal_words(
+      bytes, entry.stored != nullptr ? entry.stored : ProgramTable::kZeroEntry.data(),
+      storage.get_key_size(), storage.get_entry_size());
   if (entry.stored == nullptr) {
     return entry.table->is_array() && is_unchanged ? kNone : kInsertion;
   }
@@ -76,7 +74,7 @@ Transaction::Entry* Transaction::open_entry(ProgramTable& table, const uint8_t* 
                                 storage.expire_or_hide_slot(entry.slot, entry.hash, now))) {
     stored = nullptr;
   }
-  copy_words(bytes, stored != nullptr ? stored : kZeroEntry.data(), key_size,
+  copy_words(bytes, stored != nullptr ? stored : ProgramTable::kZeroEntry.data(), key_size,
              storage.get_entry_size());
   entry.table = &table;
   entry.stored = stored;

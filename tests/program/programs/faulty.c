@@ -78,3 +78,6 @@ PROGRAM(copy_memory) {
 }
 PROGRAM(read_former_value) { return *BYTES(6 << 24), XDP_PASS; }
 PROGRAM(read_former_constant) { return *BYTES(3 << 24), XDP_PASS; }
+PROGRAM(print_forever) {
+  for (int step = 0;; ++step) bpf_printk("step %d of %lld, 100%% %x", step, -1LL, 255);
+}
