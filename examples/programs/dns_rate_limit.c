@@ -1,4 +1,5 @@
-// Limits the DNS queries over UDP that each outside IPv4 address or IPv6 /64 sends.
+// Limits the DNS queries over UDP that each outside IPv4 address or IPv6 /64 sends. It does not
+// look behind VLAN tags or IPv6 extension headers.
 #include "packet_headers.h"
 
 const volatile __u32 queries_per_s = 100;

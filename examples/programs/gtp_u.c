@@ -1,5 +1,6 @@
 // Ends GTP-U tunnels (3GPP TS 29.281) of IPv4 subscribers, and counts the traffic of each session.
-// The radio network is on the inside. Other traffic passes unchanged.
+// The radio network is on the inside. Other traffic passes unchanged, and GTP messages other than
+// data, such as echo requests, are dropped.
 #include "packet_headers.h"
 
 #define GTP_PORT 2152

@@ -11,10 +11,10 @@ namespace {
 
 using ProgramTables = std::vector<ProgramTableSettings>;
 
-// Returns none for an empty `spec`.
+// Returns none for an empty `spec`. The outline spares the event loop the code and the entries.
 ProgramTables load_program_tables(const proto::ProgramSpec& spec) {
   LoadedProgram program;
-  load_program(spec, program);
+  load_program(make_program_outline(spec), program);
   return std::move(program.tables);
 }
 
@@ -152,12 +152,23 @@ proto::ProgramSpec make_program_outline(const proto::ProgramSpec& program) {
       bpf::decode_module(program.module()).value_or(proto::ProgramModule()).tables();
   const bpf::Instruction exit_instruction{.opcode = bpf::kExitOpcode};
   module.set_instructions(&exit_instruction, sizeof(exit_instruction));
-  proto::ProgramSpec outline = program;
+  proto::ProgramSpec outline;
   outline.set_module(bpf::encode_module(module));
-  outline.clear_constants();
-  for (proto::ProgramTableSpec& table : *outline.mutable_tables()) {
-    if (table.entries_size() > 1) {
-      table.mutable_entries()->DeleteSubrange(1, table.entries_size() - 1);
+  outline.set_shard_key(program.shard_key());
+  *outline.mutable_table_ids() = program.table_ids();
+  *outline.mutable_secret() = program.secret();
+  for (const proto::ProgramTableSpec& table : program.tables()) {
+    proto::ProgramTableSpec& stub = *outline.add_tables();
+    stub.set_name(table.name());
+    stub.set_generation(table.generation());
+    if (table.has_idle_timeout_s()) {
+      stub.set_idle_timeout_s(table.idle_timeout_s());
+    }
+    if (table.has_value_capacity()) {
+      stub.set_value_capacity(table.value_capacity());
+    }
+    if (!table.entries().empty()) {
+      *stub.add_entries() = table.entries(0);
     }
   }
   return outline;
