@@ -42,6 +42,37 @@ The base RTT follows a rising minimum only over 20 s. It had turned standing que
 
 The bold cells are MOV-1700. A sender with a lower tolerance than its neighbors reduces its window, sees no effect, and raises its own above theirs. It cannot tell them from noise; a declared rate would.
 
+## Steps of the delay
+
+The rules above still lost packets in `varying-delay.yaml`: in 6 of 9 runs on idle cores, and 3,223 and 12,331 in two of three runs on shared ones. A trace showed the cause. The RTT rises from 40 to 100 ms at once,
+and only later *decreases* showed the noise, so the window fell for two seconds while it had to double. The backlog exceeded the link's retention of 0.5 s.
+Virtual time had missed it, because no case began with a step larger than the RTT, and the tests bound the p99 of a queue without a limit.
+
+Cells are the worst delay in ms, as the least, median and highest of 5 to 12 seeds. Each row includes those above it.
+
+| Change | 45 ms more, and steps of 25 ms | 100 ms more |
+|---|---|---|
+| None | 466, 974, 7,467 | 846, 850, 981 |
+| An increase 8 times faster than time, and longer than a foreign burst, is noise. Every decrease is subtracted. | 480, 1,981, 8,839 | 808, 821, 1,043 |
+| Only a lower level is subtracted. A stream at its own window counts as blocked, and late datagrams are no loss. | 448, 758, 2,084 | 395, 397, 493 |
+| The step does not decay while the sender meets its demand | 290, 294, 326, but 1,400 to 1,500 in three of twelve seeds later | 363, 395, 398 |
+| Chosen: nor in the first 4 s of a backlog, and it adds to the variation | 201, 316, 535 | Not measured again |
+
+Counting a stream at its own window as blocked on *every* path raised one sender's queue from 7 to 11 ms, which starved a copy. Subtracting all late datagrams from the loss on every path lengthened a lossy move beyond 5 s.
+Both now apply only with over 8 ms of noise; the figures precede that limit for the second.
+
+Against MOV-1700, a sender that has not met its demand for 4 s infers noise only after its rate has fallen to a quarter, and adds no margin. An outage no longer resets the base RTT, which now at most doubles in 20 s.
+Four senders' median queue with a drift fell from 108 to 237 ms to between 54 and 110. At 10 ms without a drift it fell from 57 to 151 ms to about 60; the rest is the base that a sender at its least window adopts.
+
+| Rejected | Result |
+|---|---|
+| No inference at all | 34 to 45 ms of queue, but a gradual drift had a p99 of 3 to 8 s. |
+| Halving the required rate at each inference | Fast ramps waited up to 3.4 s. |
+| At most 50 ms of inferred noise | Their median p99 was 1.8 s instead of 0.4. |
+| Keeping inferred noise while the demand is met | A wrong inference kept one sender's advantage for good. |
+
+**Open.** Ramps of 0.5 ms per ms still wait up to 1.2 s, as before. On real processes, one run of `varying-delay.yaml` with the fourth row's rules lost nothing, with a worst delay of 247 ms. The chosen rules have no such run yet.
+
 ## Growth
 
 The window grows by one byte per delivered byte, until half of the target delay or over 12% of loss appears. It then returns to its size of a round trip before, and doubles again only after eight rounds without a queue.
@@ -79,7 +110,7 @@ No parity code was built. As an ideal model at 1% of independent loss, one parit
 
 ## Real processes
 
-One run each, on 32 shared cores at a load average of about 50, with all of the release's changes. **They show the end of the losses, and not whether the delay targets hold on idle cores.** Times are in ms.
+One run each, on 32 shared cores at a load average of about 50, with all of the release's changes. **They precede [the rules for steps](#steps-of-the-delay), and `varying-delay` lost packets again on idle cores.** Times are in ms.
 
 | Scenario | 0.3.1, on idle cores | After | Target |
 |---|---|---|---|

@@ -55,6 +55,19 @@ TEST(NoisyPath, RttThatTriplesAtOnceOverflowsNoRetention) {
   expect_full_rate({.added_forward_delay = 100ms}, 400);
 }
 
+TEST(NoisyPath, KnownBugAFastGradualDriftOverflowsTheRetention) {
+  double max_delay_ms = 0;
+  for (uint64_t seed = 1; seed <= 7 && max_delay_ms < 500; ++seed) {
+    max_delay_ms = run_path_experiment({.loss_ratio = 0.003,
+                                        .max_drift = 50ms,
+                                        .drift_interval = 300ms,
+                                        .max_drift_slope = 0.5,
+                                        .seed = seed})
+                       .max_delay_ms;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay_ms, 500) << "MOV-1603", "MOV-1603");
+}
+
 TEST(NoisyPath, ReorderingCausesFewRepairs) {
   EXPECT_LT(expect_full_rate({.jitter = 20ms}, 300).retransmitted_share, 0.05);
 }

@@ -166,8 +166,11 @@ double InteractiveControl::compute_loss_ratio(const Round& round) const {
   double loss_ratio = is_light ? 0 : lost_bytes / (delivered_bytes + lost_bytes);
   // A stream also retransmits datagrams that are only late.
   if (round.has_reordering) {
-    loss_ratio = std::min(loss_ratio, static_cast<double>(round.net_lost_count) /
-                                          static_cast<double>(round.total_count));
+    // An abrupt decrease of the delay reorders more datagrams than `late_count_` predicts.
+    const int64_t lost_count =
+        noise_.get_noise() > kTargetDelay ? round.net_lost_count : round.lost_count;
+    loss_ratio = std::min(loss_ratio,
+                          static_cast<double>(lost_count) / static_cast<double>(round.total_count));
   }
   // A policer or a short queue keeps dropping datagrams throughout a round.
   if (round.lost_count > 0 && !has_queue()) {
