@@ -49,7 +49,8 @@ std::vector<proto::LaneItem> LaneChannel::handle_segment(const proto::LaneSegmen
 }
 
 bool LaneChannel::fill_segment(proto::LaneSegment& segment, Duration rtt, Time now) {
-  const bool has_timed_out = now >= get_deadline(rtt);
+  // An acknowledgement restarts the timeout of the bytes that are still in flight.
+  const bool has_timed_out = retry_.get_attempt_count() != 0 && now >= get_deadline(rtt);
   sent_size_ = has_timed_out ? 0 : sent_size_;
   if (has_timed_out || (retry_.get_attempt_count() == 0 && !output_.empty())) {
     retry_.record_attempt(now);
