@@ -9,8 +9,8 @@ namespace {
 constexpr size_t kBytesPerTurn = 56 * 1024;
 constexpr size_t kBytesPerJob = 1024 * 1024;
 // Enough for a job that lasts until the packet thread's next poll.
-constexpr size_t kMaxQueuedBytesForChunks = 256 * 1024;
-constexpr size_t kMaxQueuedBytesForChanges = 4 * kMaxQueuedBytesForChunks;
+constexpr size_t kMaxQueuedChunkBytes = 256 * 1024;
+constexpr size_t kMaxQueuedBytes = 4 * kMaxQueuedChunkBytes;
 
 }  // namespace
 
@@ -43,7 +43,7 @@ void TableBuilder::reclaim_tables(const std::shared_ptr<Batch>& batch, StateRecl
 }
 
 bool TableBuilder::request_chunk_space() {
-  if (queued_operations_.get_byte_count() < kMaxQueuedBytesForChunks) {
+  if (queued_chunk_bytes_ < kMaxQueuedChunkBytes) {
     return true;
   }
   waiting_task_id_ = context_.slice.local.scheduler.get_running_task_id();
@@ -51,11 +51,14 @@ bool TableBuilder::request_chunk_space() {
 }
 
 bool TableBuilder::accepts_changes() const {
-  return queued_operations_.get_byte_count() < kMaxQueuedBytesForChanges;
+  // After the last chunk, a fast log could otherwise keep the queue from ever being empty.
+  return batch_ == nullptr ||
+         (progress_.end_position == 0 && queued_operations_.get_byte_count() < kMaxQueuedBytes);
 }
 
 void TableBuilder::add_chunk(const LearnerOperations::ApplyChunk& action, Bytes chunk) {
   if (batch_ != nullptr) {
+    queued_chunk_bytes_ += chunk.size();
     add_operation(action, chunk);
   }
 }
@@ -90,14 +93,11 @@ Time TableBuilder::build_tables(Time now) {
   }
   if (batch_->operations.is_empty()) {
     std::swap(batch_->operations, queued_operations_);
+    queued_chunk_bytes_ = 0;
     local.scheduler.wake_task(std::exchange(waiting_task_id_, kNoTask));
   }
   if (!batch_->operations.is_empty()) {
-    // Each job would find changes that the log has brought during the one before, so the last are
-    // applied here.
-    const bool is_last =
-        progress_.end_position != 0 && batch_->operations.get_byte_count() <= kBytesPerTurn;
-    if (CopyWorker* worker = is_last ? nullptr : find_worker()) {
+    if (CopyWorker* worker = find_worker()) {
       start_job(*worker);
       return kNever;
     }

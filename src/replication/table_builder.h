@@ -64,6 +64,7 @@ class TableBuilder final : private StateStore::Mirror {
   bool has_job_ = false;
   // They follow those of `batch_`.
   LearnerOperations queued_operations_;
+  size_t queued_chunk_bytes_ = 0;
   LearnerTables::Progress progress_;
   TaskId waiting_task_id_ = kNoTask;
   Task task_;

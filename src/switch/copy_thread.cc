@@ -1,11 +1,14 @@
 #include "switch/copy_thread.h"
 
 #include <sched.h>
+#include <sys/eventfd.h>
 #include <sys/prctl.h>
 
+#include <thread>
 #include <utility>
 
 #include "base/clock.h"
+#include "io/poller.h"
 #include "transport/cpu_affinity.h"
 
 namespace zinnia {
@@ -35,13 +38,14 @@ CopyThread::CopyThread(PageArena& arena, PagePool& pool, std::function<void()> r
     : arena_(arena),
       pool_(pool),
       request_collection_(std::move(request_collection)),
-      cpus_(get_allowed_cpus()) {}
+      cpus_(get_allowed_cpus()),
+      wake_event_(check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {}
 
 CopyThread::~CopyThread() {
-  if (thread_.joinable()) {
-    is_stopped_ = true;
-    wake_thread();
-    thread_.join();
+  is_stopped_ = true;
+  eventfd_write(wake_event_.get_value(), 1);
+  while (has_thread()) {
+    std::this_thread::sleep_for(100us);
   }
   for (const QueuedJob& job : jobs_) {
     pool_.adopt_pages(job.page_count);
@@ -51,11 +55,15 @@ CopyThread::~CopyThread() {
 bool CopyThread::is_available() const { return read_clock() >= backoff_end_.load(); }
 
 void CopyThread::start_job(Job job) {
+  const bool had_thread = (state_.fetch_add(kOneJob) & kHasThread) != 0;
   new_jobs_.add_value(&jobs_.emplace_back(std::move(job), read_clock()));
-  if (!thread_.joinable()) {
-    thread_ = std::thread(&CopyThread::run_jobs, this);
+  if (had_thread) {
+    eventfd_write(wake_event_.get_value(), 1);
+  } else {
+    state_ |= kHasThread;
+    // A join would make the packet thread wait for an idle CPU.
+    std::thread(&CopyThread::run_jobs, this).detach();
   }
-  wake_thread();
 }
 
 void CopyThread::collect_jobs() {
@@ -65,9 +73,14 @@ void CopyThread::collect_jobs() {
   }
 }
 
-void CopyThread::wake_thread() {
-  ++wake_count_;
-  wake_count_.notify_one();
+bool CopyThread::wait_for_job() {
+  if (!is_stopped_) {
+    wait_until_readable(wake_event_, kIdleTimeout);
+  }
+  eventfd_t count = 0;
+  uint64_t idle_state = kHasThread;
+  return eventfd_read(wake_event_.get_value(), &count) == 0 ||
+         !state_.compare_exchange_strong(idle_state, 0);
 }
 
 void CopyThread::run_jobs() {
@@ -78,15 +91,14 @@ void CopyThread::run_jobs() {
   std::deque<QueuedJob*> jobs;
   Time end_time{};
   Duration excess_wait{};
-  for (uint32_t wake_count = wake_count_; !is_stopped_; wake_count = wake_count_) {
+  while (!jobs.empty() || !new_jobs_.is_empty() || wait_for_job()) {
     new_jobs_.take_values(jobs);
     if (jobs.empty()) {
-      wake_count_.wait(wake_count);
       continue;
     }
     QueuedJob& job = *jobs.front();
     jobs.pop_front();
-    if (is_available()) {
+    if (!is_stopped_ && is_available()) {
       const Time ready_time = std::max(end_time, job.start_time);
       const Duration cpu_start = read_thread_cpu_time();
       ArenaAllocator allocator(arena_, job.page_count);
@@ -98,6 +110,7 @@ void CopyThread::run_jobs() {
         backoff_end_ = end_time + kBackoffFactor * std::exchange(excess_wait, {});
       }
     }
+    state_ -= kOneJob;
     if (returned_count_++ == 0) {
       request_collection_();
     }

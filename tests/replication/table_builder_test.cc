@@ -93,6 +93,12 @@ TEST_F(TableBuilderTest, StalledJobStopsChunksAndThenTheLog) {
   copy.expect_equal_tables();
 }
 
+TEST_F(TableBuilderTest, FinishesBesideALogThatFillsEveryJob) {
+  copy.changes_per_step = 4000;
+  finish_copy();
+  copy.expect_equal_tables();
+}
+
 TEST_F(TableBuilderTest, FollowsTablesThatAreAddedAndDroppedDuringTheCopy) {
   copy.run_step();
   for (const uint64_t function_id : {8, 9, 8}) {

@@ -45,7 +45,7 @@ class TableCopy {
   // Passes a change set and the next chunk, if the builder accepts them, and runs its tasks.
   void run_step(FeatureLevel level = kMaxFeatureLevel, uint64_t attempt = 1) {
     if (builder->accepts_changes()) {
-      EXPECT_TRUE(learner.apply_changes(change_source(20)));
+      EXPECT_TRUE(learner.apply_changes(change_source(changes_per_step)));
     }
     if (!is_scan_finished_ && builder->request_chunk_space()) {
       ByteVector section;
@@ -90,6 +90,7 @@ class TableCopy {
   StateStore source{source_allocator_, 1};
   StateStore learner{allocator_, 2};
   uint64_t chunk_byte_count = 0;
+  size_t changes_per_step = 20;
 
  private:
   std::mt19937_64 random_{1};

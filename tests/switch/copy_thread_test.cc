@@ -54,6 +54,16 @@ TEST_F(CopyThreadTest, ShutdownDuringAJobFreesItsPages) {
   thread.reset();
 }
 
+TEST_F(CopyThreadTest, IdleThreadEndsAndTheNextJobStartsAnother) {
+  for (int round = 0; round < 2; ++round) {
+    bool is_complete = false;
+    thread->start_job({[](PageAllocator&) {}, [&] { is_complete = true; }});
+    while (!is_complete || thread->has_thread()) {
+      collect_jobs();
+    }
+  }
+}
+
 TEST_F(CopyThreadTest, StarvedThreadReturnsItsJobsUnrun) {
   int policy = 0;
   int completion_count = 0;
