@@ -61,7 +61,7 @@ PrimaryTerm::PrimaryTerm(const VSwitchContext& context, const DesiredVSwitch& de
       turn_(context.slice.local.scheduler, Priority::kForeground,
             bind_work<&PrimaryTerm::run_turn, &PrimaryTerm::has_due_turn, &PrimaryTerm::check_state,
                       &PrimaryTerm::prefetch_turn>(*this),
-            &context.slice.tasks),
+            &context.slice.account),
       transmission_(
           context.slice.local.scheduler, Priority::kSend,
           bind_work<&PrimaryTerm::transmit_streams, &PrimaryTerm::has_due_transmission>(*this)),

@@ -252,12 +252,8 @@ Time Replica::apply_log(Time now) {
     follower_.send_acks(false, now);
     return now + kReservePollInterval;
   }
-  const uint64_t position = log_.get_position();
   const Time apply_deadline = follower_.apply_due_records(
       snapshots_.is_complete() ? kApplyBytesPerTurn : kLearnBytesPerTurn, now);
-  if (log_.get_position() != position) {
-    context_.slice.tasks.add_cost(0, log_.get_position() - position);
-  }
   if (!snapshots_.is_complete()) [[unlikely]] {
     snapshots_.update_learning();
   }

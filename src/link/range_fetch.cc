@@ -22,7 +22,7 @@ RangeFetches::RangeFetches(SliceContext& slice)
     : slice_(slice),
       task_(
           slice.local.scheduler, Priority::kForeground, [this](Time now) { return transmit(now); },
-          &slice.tasks) {}
+          &slice.account) {}
 
 bool RangeFetches::Server::is_finished() const {
   const uint64_t consumed = stream->get_consumed();

@@ -96,7 +96,7 @@ struct SliceContext {
   }
 
   SwitchContext& local;
-  SliceAccount tasks;
+  SliceAccount account;
   // Without it, messages within this switch are encoded like all others.
   LocalPrimaries* local_primaries = nullptr;
   MoveNotifier moves{*this};

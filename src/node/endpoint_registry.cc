@@ -98,7 +98,7 @@ void EndpointRegistry::remove_endpoint(EndpointId id, bool is_deleted) {
     if (HostedVSwitch* vswitch = slice->find_vswitch(id); vswitch != nullptr && is_deleted) {
       vswitch->count_deletion_drops();
     }
-    slice->get_context().tasks.set_committed_rate(id, 0);
+    slice->get_context().account.set_committed_rate(id, 0);
     slice->get_vswitches().erase(id);
     slice->get_attachments().erase(id);
     slices_by_endpoint_.erase(id);
@@ -184,7 +184,7 @@ void EndpointRegistry::apply_update(const proto::AttachmentUpdate& update) {
                                        *captures, host_, anycast_routes_, report_);
     }
     slice->find_attachment(id)->apply_update(update);
-    SliceAccount& account = slice->get_context().tasks;
+    SliceAccount& account = slice->get_context().account;
     account.set_committed_rate(id, update.port().commitment().packets_per_s());
     account.set_weight(update.port().commitment().weight());
     served_addresses_.record_update(update);

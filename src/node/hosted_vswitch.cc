@@ -41,7 +41,7 @@ HostedVSwitch::HostedVSwitch(SliceContext& slice, RangeFetches& transfers, Endpo
                              CopyWorker* copy_worker, proto::SwitchMessage& report)
     : task_(
           slice.local.scheduler, Priority::kForeground, [this](Time now) { return run(now); },
-          &slice.tasks),
+          &slice.account),
       context_{slice, transfers, id, counters, reclaimer, task_, control_task_, copy_worker},
       // At this priority, the packets of a poll leave first.
       control_task_(slice.local.scheduler, Priority::kControl,
@@ -257,7 +257,7 @@ Time HostedVSwitch::run(Time now) {
   for (const auto& replica : replicas_) {
     const uint64_t position = replica->get_log().get_position();
     deadline = std::min(deadline, replica->run(now));
-    context_.slice.tasks.add_cost(0, replica->get_log().get_position() - position);
+    context_.slice.account.add_cost(0, replica->get_log().get_position() - position);
   }
   return deadline;
 }
@@ -280,7 +280,7 @@ Time HostedVSwitch::run_control(Time now) {
 
 // Only a primary has turns. The configuration is in the log, so a successor needs no controller.
 void HostedVSwitch::update_account() const {
-  SliceAccount& account = context_.slice.tasks;
+  SliceAccount& account = context_.slice.account;
   uint64_t packets_per_s = 0;
   if (const Replica* replica = get_replica();
       replica != nullptr && replica->get_term() != nullptr) {

@@ -397,7 +397,7 @@ SliceId Node::get_slice_id(EndpointId id) const {
 proto::Commitment Node::get_commitment(EndpointId id) const {
   proto::Commitment commitment;
   if (HostedSlice* slice = implementation_->get_endpoints().find_slice_of(id)) {
-    const SliceAccount& account = slice->get_context().tasks;
+    const SliceAccount& account = slice->get_context().account;
     commitment.set_packets_per_s(account.get_committed_rate(id));
     commitment.set_weight(account.get_weight());
   }

@@ -125,9 +125,9 @@ Time BatchProcessor::finish_transfer_turn(UndoLog::Mark mark, bool has_more_inpu
                                                                 uint64_t former_position) const {
   const TrafficCounts traffic = traffic_ - former_traffic;
   context_.slice.local.activity.add_packets(traffic.packets_in, traffic.bytes_in);
-  context_.slice.tasks.add_cost(traffic.packets_in,
-                                traffic.bytes_in + log_.get_position() - former_position,
-                                guarded_time_ - initial_guarded_time_);
+  context_.slice.account.add_cost(traffic.packets_in,
+                                  traffic.bytes_in + log_.get_position() - former_position,
+                                  guarded_time_ - initial_guarded_time_);
 }
 
 bool BatchProcessor::has_due_work(Time now) const {

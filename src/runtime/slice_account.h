@@ -29,9 +29,9 @@ class SliceAccount {
   }
   uint32_t get_weight() const { return weight_; }
 
-  // Charges the running turn. A unit of cost is about the time to process one byte of a packet, or
-  // a nanosecond. A turn whose functions took longer than its packets suggest costs
-  // `function_time`.
+  // Charges the running turn, and has no effect outside one. A unit of cost is about the time to
+  // process one byte of a packet, or a nanosecond. A turn whose functions took longer than its
+  // packets suggest costs `function_time`.
   void add_cost(uint64_t packet_count, uint64_t byte_count, Duration function_time = {}) {
     const uint64_t time_cost = std::min<uint64_t>(function_time / 1ns, kMaxTurnCost);
     turn_cost_ = static_cast<uint32_t>(

@@ -75,9 +75,6 @@ class StreamReceiver {
   // An acknowledgement becomes due after `ack_delay`, or at once if the segment is a probe, a
   // duplicate or out of order.
   void receive_segment(Sender& sender, const Segment& segment, Duration ack_delay, Time now);
-  void handle_segment(Sender& sender, const Segment& segment, Duration ack_delay, Time now) {
-    receive_segment(sender, segment, ack_delay, now);
-  }
 
   // Fills `batch` with up to `max_count` records from the read position; false if there is none.
   // A record whose body is shorter than `min_body_size` is a batch by itself.
@@ -171,7 +168,5 @@ class StreamReceiver {
   uint64_t change_count_ = 0;
   absl::InlinedVector<Sender, 1> senders_;
 };
-
-using ReceiveStream = StreamReceiver;
 
 }  // namespace zinnia

@@ -229,6 +229,4 @@ class StreamSender {
   InlineQueue<SentSegment, 2> segments_;
 };
 
-using SendStream = StreamSender;
-
 }  // namespace zinnia

@@ -83,7 +83,7 @@ TEST_F(StreamRepairTest, TheProbeTimeoutRepairsALossThatAReorderingHides) {
 
 // The owner frees what is consumed, so the repair must not start at the segment's former beginning.
 TEST_F(StreamRepairTest, AnAcknowledgementMayDivideASegment) {
-  SendStream& sender = stream.get_sender();
+  StreamSender& sender = stream.get_sender();
   const uint64_t begin = sender.get_next_offset();
   network.set_loss(1);
   stream.queue_bytes(3 * TestStream::kRecordSize);

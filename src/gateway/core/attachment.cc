@@ -48,7 +48,7 @@ Attachment::Attachment(SliceContext& slice, RangeFetches& transfers, EndpointId 
       end_{.id = id},
       task_(
           slice.local.scheduler, Priority::kForeground,
-          [this](Time now) { return run_control(now); }, &slice.tasks),
+          [this](Time now) { return run_control(now); }, &slice.account),
       context_{.slice = slice,
                .id = id,
                .counters = counters,
@@ -59,7 +59,7 @@ Attachment::Attachment(SliceContext& slice, RangeFetches& transfers, EndpointId 
       turn_(slice.local.scheduler, Priority::kForeground,
             bind_work<&Attachment::run_turn, &Attachment::has_due_turn, &Attachment::check_state>(
                 *this),
-            &slice.tasks) {}
+            &slice.account) {}
 
 Attachment::~Attachment() {
   drain_.drop_held_frames();

@@ -172,7 +172,7 @@ inline bool AttachmentEgress::write_packets(Time now) {
       byte_count += batch.bytes.size();
       frame_budget -= batch.bodies.size();
       context_.slice.local.activity.add_packets(batch.bodies.size(), batch.bytes.size());
-      context_.slice.tasks.add_cost(batch.bodies.size(), batch.bytes.size());
+      context_.slice.account.add_cost(batch.bodies.size(), batch.bytes.size());
       context_.links[index].get_receiver().consume_batch(batch);
     } else {
       break;
