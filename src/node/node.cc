@@ -19,6 +19,9 @@ constexpr size_t kMinTurnsForSeparateSend = 32;
 // The range of a poll's turns, of about 2 us each. See journal/batch-feedback.md.
 constexpr size_t kMinTurnBudget = 32;
 constexpr size_t kMaxTurnBudget = 512;
+// Each hop of a committed packet waits for a poll, so polls stay short for a while after one.
+constexpr size_t kMaxCommittedTurnBudget = 128;
+constexpr Duration kCommittedTurnLifetime = 100ms;
 
 // One event, such as the failure of a peer, can wake a task of each of thousands of slices.
 size_t get_max_tasks_per_poll(Priority priority) {
@@ -222,8 +225,11 @@ class Node::Implementation {
   void run_turns(Time now) {
     scheduler_.run_tasks(Priority::kForeground, now, turn_budget_);
     const bool has_backlog = scheduler_.count_queued_items(Priority::kForeground) > 0;
+    const size_t max_budget = scheduler_.get_committed_turn_time() > now - kCommittedTurnLifetime
+                                  ? kMaxCommittedTurnBudget
+                                  : kMaxTurnBudget;
     turn_budget_ = std::clamp(has_backlog ? turn_budget_ * 3 / 2 : turn_budget_ * 3 / 4,
-                              kMinTurnBudget, kMaxTurnBudget);
+                              kMinTurnBudget, max_budget);
   }
 
   void add_switch_statistics(proto::LoadReport& report) const {

@@ -138,6 +138,7 @@ size_t Scheduler::run_committed_turns(size_t max_count, Time now) {
     if (item->account_->has_tokens(now)) {
       used_count += run_turn(*item, now);
       item->account_->charge_tokens(now);
+      committed_turn_time_ = now;
     } else {
       // At the end of the queue, it would miss the rounds in which it spends tokens.
       std::vector<WorkItem*>& queue = get_queue(Priority::kForeground);

@@ -177,6 +177,9 @@ class Scheduler {
            (priority == Priority::kForeground ? committed_queue_.size() : 0);
   }
 
+  // When an item last ran within its committed rate, or Time::min().
+  Time get_committed_turn_time() const { return committed_turn_time_; }
+
   // kNoTask outside items, and in those of Priority::kRelease, which keep no deadlines.
   TaskId get_running_task_id() const { return running_task_id_; }
   void wake_task(TaskId id) {
@@ -233,6 +236,7 @@ class Scheduler {
   size_t round_item_count_ = 0;
   // They are first in the next round.
   std::vector<WorkItem*> deferred_items_;
+  Time committed_turn_time_ = Time::min();
   Duration scheduling_delay_{};
   TimerWheel timers_;
 };

@@ -263,6 +263,15 @@ void TestFabric::set_contracted_rate(uint64_t bits_per_s) {
   publish_placement();
 }
 
+void TestFabric::set_commitment(const proto::Commitment& commitment) {
+  config_.set_version(config_.version() + 1);
+  for (proto::Port& port : *config_.mutable_ports()) {
+    *port.mutable_commitment() = commitment;
+  }
+  publish_attachments();
+  publish_placement();
+}
+
 void TestFabric::set_fragment_limit(uint64_t fragment_bytes) {
   config_.set_version(config_.version() + 1);
   config_.mutable_limits()->set_fragment_bytes(fragment_bytes);
@@ -287,6 +296,7 @@ void TestFabric::publish_attachments() {
     proto::AttachmentUpdate& update = *message.add_attachments();
     update = create_attachment(port.peer_id(), 1, create_member(0));
     *update.mutable_limits() = config_.limits();
+    *update.mutable_port()->mutable_commitment() = port.commitment();
   }
   machines_[0]->node.handle_control(message, now_);
 }
@@ -582,6 +592,10 @@ void TestFabric::set_cpu_contended(size_t node, bool is_contended) {
 
 const ActivityMeter& TestFabric::get_activity(size_t node) const {
   return machines_[node]->node.get_activity();
+}
+
+proto::Commitment TestFabric::get_commitment(size_t node, EndpointId id) const {
+  return machines_[node]->node.get_commitment(id);
 }
 
 proto::EndpointStatistics TestFabric::get_statistics(size_t node) const {

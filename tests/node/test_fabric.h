@@ -50,6 +50,8 @@ class TestFabric {
   void set_config(const std::string& text);
   // Raises the rate, and with it the retention of the links from 4 MiB.
   void set_contracted_rate(uint64_t bits_per_s);
+  // Of every link.
+  void set_commitment(const proto::Commitment& commitment);
   void set_fragment_limit(uint64_t fragment_bytes);
   void set_flow_limit(uint64_t flow_limit);
   void set_new_flow_limit(uint64_t new_flows_per_s);
@@ -68,6 +70,7 @@ class TestFabric {
   uint64_t compute_digest(size_t node) const;
   proto::LoadReport get_load_report(size_t node, SliceId slice_id = 0) const;
   const ActivityMeter& get_activity(size_t node) const;
+  proto::Commitment get_commitment(size_t node, EndpointId id) const;
   void set_cpu_contended(size_t node, bool is_contended);
   static Address get_address(size_t node) { return Address::from_parts(0x7f000001, node + 1); }
   void resume_egress(EndpointId id = kEgressId);

@@ -84,7 +84,10 @@ TEST(IngressSchedulerTest, APeriodIsBoundedInTimeAndInBytes) {
   gateway.policy.delay_per_read = 1s;
   const TestPort& thin_port = gateway.add_port(1, 1'000);
   const TestPort& bulk_port = gateway.add_port(2, 100'000, 1500);
+  TestPort& committed_port = gateway.add_port(3, 2'000);
+  committed_port.commitment.set_packets_per_s(2'000);
   gateway.run_for(100ms);
+  EXPECT_EQ(committed_port.get_last_period(), 800us);
   EXPECT_EQ(thin_port.get_last_period(), 3200us);
   EXPECT_EQ(bulk_port.get_last_period(), 400us);
 }

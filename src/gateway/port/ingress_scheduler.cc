@@ -12,6 +12,8 @@ namespace {
 
 // Holds a few periods of the slowest polled port.
 constexpr Duration kRateWindow = 20ms;
+// An overload lengthens the periods, which must not delay committed packets.
+constexpr Duration kMaxCommittedPeriod = 800us;
 // About 250 us, because a large read counts as several. See Scheduler::run_tasks().
 constexpr size_t kMaxReadsPerBatch = 128;
 
@@ -57,8 +59,9 @@ Duration IngressScheduler::Source::compute_period(Duration window) const {
   const Nanoseconds frame_interval = Nanoseconds(window) / frame_count_;
   const Nanoseconds best_period(
       std::sqrt(2 * Nanoseconds(policy.delay_per_read).count() * frame_interval.count()));
+  const Duration max_period = account_.has_commitment() ? kMaxCommittedPeriod : kMaxPeriod;
   // The factor selects the nearest power of two.
-  const Nanoseconds limit = std::min({best_period * std::numbers::sqrt2, Nanoseconds(kMaxPeriod),
+  const Nanoseconds limit = std::min({best_period * std::numbers::sqrt2, Nanoseconds(max_period),
                                       Nanoseconds(window) * kMaxBytesPerPeriod / byte_count_});
   const auto tick_count = std::max<uint64_t>(1, static_cast<uint64_t>(limit / policy.tick));
   const Duration period = policy.tick * static_cast<int64_t>(std::bit_floor(tick_count));
@@ -77,8 +80,8 @@ void IngressScheduler::Source::record_read(size_t frame_count, size_t byte_count
   const bool was_polled = is_polled();
   if (const Duration window = now - window_start_;
       window >= kRateWindow || (was_polled && byte_count > 2 * kMaxBytesPerPeriod)) {
-    period_ = compute_period(window);
     update_account();
+    period_ = compute_period(window);
     window_start_ = now;
     frame_count_ = byte_count_ = 0;
   }
