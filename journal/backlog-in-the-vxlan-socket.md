@@ -34,3 +34,11 @@ I had assumed that moving the backlog leaves its size unchanged, and my test use
 a shard's queue releases nothing in a turn that read no frame for it, and UDP frees its memory in batches, so the socket's size can rise while it drains.
 
 A further attempt should let releases yield only after the queue has proved to be standing.
+
+## The second attempt, also not applied
+
+[That patch](alternatives/vxlan-port-congestion.patch) takes the socket's wait from the kernel's timestamp of the last datagram (`SIOCGSTAMPNS`, without a control message). Releases yield only after that wait has exceeded its minimum by the
+target for 100 ms, and not while the socket overflows. In virtual time, the three pauses above and one at 90% load lose nothing, and a sparse flow beside eight bulk flows waits 7 to 8 ms.
+
+On real processes it has shown no gain. Three runs on a busy machine had median pings of 17, 36 and 14 ms, against 12 and 17 without it. In the traced one, the socket's wait was 4 to 16 ms and the verdict never came, probably because
+stalls of over 5 ms kept restarting it. The patch now adds a stall to the minimum instead, which was neither compiled nor run. It needs an idle machine next. **The ping's target of 5 ms is still missed.**
