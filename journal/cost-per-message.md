@@ -5,7 +5,7 @@
 ## By stage
 
 Instructions / misses per packet under Callgrind, summed by function name. The last column includes other layers' changes of the same hour, mostly under *others*.
-The prototype with flat streams was read, not counted: it has no replay.
+The prototype with flat streams has no replay. On real processes at 2M packets/s, its links, dispatch and tunnel took 177 ns per packet against the product's 413, and its copies 195 against 277.
 
 | Stage | The prototype | `thin_primary` before | After | `thin_chain` before | After |
 |---|---|---|---|---|---|
@@ -26,7 +26,8 @@ The prototype with flat streams was read, not counted: it has no replay.
 | `TimerWheel`, and a prefetch of queued items | 10,973 / 225.2 to 10,586 / 222.9 | 4,592 / 89.5 to 4,506 / 88.7 |
 | Local links in place and with lazy acknowledgements. Also the peer's kind in a field, a short path to free an input page, and a prefetch of the link before its transmission, which costs 65. | to 9,715 / 206.3 | Not measured alone |
 
-**No change was timed alone on an idle machine**, so the benefit of the two prefetches is inferred.
+**No change was timed alone on an idle machine.** The link's prefetch was removed again, after the table above. In seven simultaneous pairs of replays on a shared Zen 5, the medians with and without it were
+924 and 882 ns in `thin_primary`, 1,611 and 1,522 in `thin_chain`, and 192 and 191 in `thin_gateway`.
 
 **Timers.** Nearly every deadline is postponed or stopped. In the heap, each obsolete entry still sank once from the root, for 350 instructions, and that was 4.3% of the replay's time.
 An earlier attempt put buckets in front of the heap, and gained nothing ([packet-path.md](packet-path.md)). The wheel instead keeps near timers out of the heap altogether, and finds the earliest by reading its first slot.
@@ -47,7 +48,7 @@ A profile of real hosts at 2M packets/s gave links and streams 9% of the time, d
 | `SendMark` and `StreamRepair` | The queue of segments takes about 50 instructions and 1 miss. |
 | Reading a local link's input in the sender's queue | Functions edit their input in place, and the sender must retain the original. |
 
-Copies are now the largest gap to the prototype. It encrypts and decrypts between a stream's ring and the datagram, which needs the header outside the ciphertext, and so another wire format.
+The remaining gap is spread over the windows, serials and checks of each segment, which the prototype omits, and the copies. It encrypts and decrypts between a stream's ring and the datagram, which needs the header outside the ciphertext, and so another wire format.
 
 ## A test that the timing changed
 

@@ -27,9 +27,13 @@ Only the last was built; the others were rejected by reasoning. Two mistakes sho
 
 Applying a backup's log is no longer charged. No account can defer it, and the debt would delay a new primary's first turns.
 
+**Batches.** Polls and ingress periods grow in an overload, and each hop waits for one. A thread that has run a committed turn in the last 100 ms keeps its polls at 128 turns, and a committed port's period is at most 0.8 ms.
+
 **Arrival times.** A port can now wait for its read while polls continue, which `PauseDetector` would not notice. The gateway therefore reports the oldest last read of the waiting ports.
 
 ## Events
+
+`CommitmentTest` covers the first three.
 
 | Event | Behavior |
 |---|---|

@@ -35,8 +35,7 @@ Link::Link(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
            std::shared_ptr<SparseQueue> outputs)
     : slice_(slice),
       transmission_(slice.local.scheduler, Priority::kSend,
-                    bind_work<&Link::transmit, &Link::has_due_work, &Link::check_state,
-                              &Link::prefetch_transmission>(*this)),
+                    bind_work<&Link::transmit, &Link::has_due_work, &Link::check_state>(*this)),
       admission_(admission),
       sender_(slice, counters, end, std::move(outputs), transmission_),
       receiver_(slice, counters, sender_.get_end(), input_cursor, transmission_) {
@@ -227,11 +226,6 @@ Time Link::transmit(Time now) {
   return is_acknowledging_
              ? std::min(deadline, receiver_.send_acks(now, sender_.stream_.get_serial() != serial))
              : deadline;
-}
-
-void Link::prefetch_transmission() const {
-  const auto* begin = reinterpret_cast<const uint8_t*>(&transmission_);
-  prefetch_bytes(begin, reinterpret_cast<const uint8_t*>(&sender_.reserve_) - begin + 1);
 }
 
 bool Link::has_due_work(Time now) const {

@@ -129,7 +129,6 @@ class Link {
   // has no delay. Returns the end of that wait, or Time::min(). See journal/send-coalescing.md.
   Time get_coalescing_end() const;
   bool may_peer_be_vswitch() const;
-  void prefetch_transmission() const;
   bool has_due_work(Time now) const;
   absl::Status check_state(Time now) const;
 
