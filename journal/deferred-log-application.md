@@ -23,3 +23,8 @@ A section had two entries, so its three prefetching passes overlapped nothing. O
 
 No safety rule changed: a backup could already hold acknowledged records that it had not applied, and a vote already counted them.
 Random simulations seldom have eight active slices on a switch, so they also ran once with that condition removed.
+
+## Result
+
+On an idle 32-core Zen 3 virtual machine, the backups' functions took 7% of the hosts' samples at 2M packets/s, against 15% at 1.6M on the Zen 5 before. That is one run of each, on different machines.
+The flat host, which also applies every 8 ms, has 6%. `thin_backup` is unchanged at 519 instructions, since it has no table changes.
