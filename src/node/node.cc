@@ -48,6 +48,8 @@ uint64_t compute_machine_id(const std::string& machine) {
   SHA256(view_string(machine).data(), machine.size(), digest.data());
   return uint64_t{1} + load<uint16_t>(digest.data());
 }
+// Copies yield to queued turns, but a saturated switch must still finish a repair.
+constexpr uint32_t kBusyPollsPerBackgroundStage = 4;
 constexpr Duration kMaxPollLateness = 10ms;
 
 }  // namespace
@@ -217,6 +219,11 @@ class Node::Implementation {
 
  private:
   void run_stage(Priority priority, Time now) {
+    if (priority == Priority::kBackground &&
+        scheduler_.count_queued_items(Priority::kForeground) > 0 &&
+        ++busy_poll_count_ % kBusyPollsPerBackgroundStage != 0) {
+      return;
+    }
     scheduler_.run_tasks(priority, now, get_max_tasks_per_poll(priority));
   }
 
@@ -234,6 +241,8 @@ class Node::Implementation {
 
   void add_switch_statistics(proto::LoadReport& report) const {
     drops_.add_to(*report.mutable_drops());
+    report.set_excess_stall_ratio(
+        static_cast<float>(monitor_.compute_excess_stall_ratio(poll_time_)));
     for (const auto& [address, rtt] : monitor_.list_rtts()) {
       (*report.mutable_peer_rtts_ns())[address.value] = rtt.count();
     }
@@ -303,6 +312,8 @@ class Node::Implementation {
   RttProber rtt_prober_;
   FrameDispatcher dispatcher_;
   size_t turn_budget_ = kMinTurnBudget;
+  // Of the polls that left turns queued.
+  uint32_t busy_poll_count_ = 0;
   Time poll_time_{};
   Time poll_deadline_ = kNever;
   // The latest one that the rate limits' burst does not cover.

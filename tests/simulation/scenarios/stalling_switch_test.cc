@@ -26,6 +26,40 @@ TEST(StallingSwitch, GetsNoFailbackUntilItIsSteady) {
   scenario.expect_no_loss(50ms);
 }
 
+bool is_stall_reported(const Scenario& scenario) {
+  const proto::ClusterStatus status =
+      scenario.cluster.controllers[0]->get_reconciler().get_cluster_status();
+  return std::ranges::any_of(status.problems(), [](const std::string& problem) {
+    return problem.find("keeps stalling") != std::string::npos;
+  });
+}
+
+TEST(StallingSwitch, ShowsInTheStatusUntilItIsSteady) {
+  Scenario scenario({.host_sites = {0, 0, 0}});
+  scenario.start_traffic(1ms);
+  pause_repeatedly(scenario, 0, 300ms, 1);
+  EXPECT_FALSE(is_stall_reported(scenario));
+  pause_repeatedly(scenario, 0, 300ms, 14);
+  EXPECT_TRUE(is_stall_reported(scenario));
+  scenario.run_for(25s);
+  EXPECT_FALSE(is_stall_reported(scenario));
+}
+
+TEST(StallingSwitch, IsNotReportedIfAllStall) {
+  Scenario scenario({.host_sites = {0, 0, 0}});
+  scenario.start_traffic(1ms);
+  for (int round = 0; round < 15; ++round) {
+    for (size_t index = 0; index < 3; ++index) {
+      scenario.start_fault(create_pause(scenario.get_host(index)), 300ms);
+    }
+    for (size_t side = 0; side < 2; ++side) {
+      scenario.start_fault(create_pause(scenario.get_gateway(side)), 300ms);
+    }
+    scenario.run_for(1s);
+    EXPECT_FALSE(is_stall_reported(scenario));
+  }
+}
+
 TEST(StallingSwitch, DoesNotDelayTheElectionAfterAnotherCrash) {
   Scenario scenario({.host_sites = {0, 0, 0}});
   scenario.start_traffic(1ms);
