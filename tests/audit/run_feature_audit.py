@@ -18,7 +18,8 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 REPOSITORY = Path(__file__).resolve().parents[2]
 sys.path += [str(REPOSITORY / "scripts"), str(REPOSITORY / "tests" / "packets")]
-from features import load_cases, placement_cases, random_cases, site_loss_cases  # noqa: E402,F401
+from features import (load_cases, placement_cases, program_cases, random_cases,  # noqa: E402,F401
+                      site_loss_cases)
 from features.audit import Audit  # noqa: E402
 from features.cluster import CONTROLLERS, Cluster  # noqa: E402
 from features.registry import CASES  # noqa: E402

@@ -56,5 +56,5 @@ def check_record(tenant: FeatureTenant, events: Iterable[Event], flows: list[dic
     checker.check_events(events)
     # PacketChecker identifies a function by the name of its vswitch.
     checker.check_flows([{**entry, "vswitch": entry["function"].removeprefix("load_")}
-                         for entry in flows if entry["function"] != "extra"])
+                         for entry in flows if entry["function"] not in ("extra", "program")])
     return checker.verdict

@@ -29,6 +29,8 @@ class FeatureTenant(Tenant):
     has_rings: bool = False
     # Of its first attachment.
     contract: dict | None = None
+    # The module of scrambler.c, if two vswitches before the balancer run it.
+    scrambler_module: str = ""
 
     def has_router(self) -> bool:
         return len(self.gateways) == len(ATTACHMENT_NAMES)
@@ -84,6 +86,11 @@ def build_router_spec() -> dict:
             for first, port in enumerate(("clients", "branch"))]}}
 
 
+def build_scrambler_spec(tenant: FeatureTenant, encoding_port: int) -> dict:
+    return {"program": {"module": tenant.scrambler_module, "shard_key": "SHARD_KEY_ADDRESS_PAIR",
+                        "constants": [{"name": "encoding_port", "value": str(encoding_port)}]}}
+
+
 def build_feature_spec(layout: Layout, tenant: FeatureTenant) -> dict:
     """clients (and branch - router) - edge: firewall, meter, NAT - balancer - servers."""
     *edge_functions, balancer = (
@@ -93,13 +100,19 @@ def build_feature_spec(layout: Layout, tenant: FeatureTenant) -> dict:
     functions = {"edge": edge_functions, "balancer": [balancer]}
     ends = ["clients", "edge.inside", "edge.outside", "balancer.inside", "balancer.outside",
             "servers"]
+    settings = tenant.settings
+    if tenant.scrambler_module:
+        functions.update(encoder=[build_scrambler_spec(tenant, 1)],
+                         decoder=[build_scrambler_spec(tenant, 2)])
+        ends[3:3] = ["encoder.inside", "encoder.outside", "decoder.inside", "decoder.outside"]
+        settings = {**settings, "limits": {"program_cpu": 0.5}}
     if tenant.has_router():
         functions["router"] = [build_router_spec()]
         ends[:1] = ["clients", "router.clients", "branch", "router.branch", "router.uplink"]
     options = {key: value for key, value in (("sharding", tenant.sharding), ("site", tenant.site))
                if value}
     return {
-        "name": tenant.name, **tenant.settings,
+        "name": tenant.name, **settings,
         "attachments": [build_attachment_spec(tenant, index)
                         for index in range(len(tenant.gateways))],
         "vswitches": [{"name": name, "functions": chain, **options}
