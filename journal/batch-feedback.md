@@ -25,8 +25,8 @@ The p99 had another cause. A trace of all gaps over 2.5 ms between two batches f
 Other threads took under 1% of the eight CPUs, and moving the control threads elsewhere left 9 gaps. So it is mostly a packet thread that wakes from its sleep on the CPU of another, and waits for
 the scheduler's tick of 4 ms (inferred). With spinning instead of sleeping, 3 gaps remained, and none was a wait for a CPU.
 
-**Full-length runs had no wait of their own.** In the same hour, on one machine, 1M had a median of 3.1 ms in a full run and 3.5 ms in a short one. The earlier
-comparison was between different machines, and between single runs near saturation.
+**Full-length runs had no wait of their own.** On one idle machine, 1M had 1.2 and 3.4 ms in a full run, and 1.4 and 4.5 in a short one. The earlier
+comparison was between different machines, and between single runs near saturation. The old loop was not compared again.
 
 ## No constant suits both 1M and 2.4M
 
@@ -70,4 +70,6 @@ on its gateways, up to 4.8 ms. A period for each slice from its own primary's re
 | Spinning, control threads elsewhere, and the [optimized switch](optimized-switch.md) | 1.2, 3.3 | 0 |
 | That, with periods of 60%, 16 turns per poll and a tick of 100 us | 1.7, 4.6 | 0 |
 
-The three middle rows differ by the machine's drift: the batch times of their hosts were between 80 and 250 us.
+The three middle rows probably differ by the machine's drift: the batch times of their hosts were between 80 and 250 us. The gain of the growing polls was not measured alone.
+
+A tick of 300 us, periods 1.7 times as long and up to 1,024 turns gave 2.2, 6.3 at 2.2M, and the chosen constants 2.1, 6.4 in a full run. [packet-path.md](packet-path.md) has the results.

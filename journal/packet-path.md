@@ -9,6 +9,47 @@ through sockets, and half through rings. This file has the measure, the loop and
 Timed figures are from an idle 32-core Zen 3 virtual machine, a new one for each group of runs. *Short* runs open their flows at 500,000 per second
 and measure for 3 s. **Each is a single run, and the p99 of equal runs differs by a factor of 3 or more near saturation.**
 
+## The present result
+
+With [ingress periods](ingress-periods.md), [batches that follow the load](batch-feedback.md), the [optimized switch](optimized-switch.md), a closer [balance](primary-balance.md) and cheaper links, logs and tables.
+One trial of the scenario's full length for each cell, all on one machine, with median and p99 in ms. Every packet was delivered in each. The generator has also changed: it writes a socket at most every 250 us.
+
+| Packets/s | Rings | Sockets |
+|---|---|---|
+| 1M | 1.2, 3.4 | |
+| 1.45M | | 1.5, 3.9 |
+| 1.8M | | **1.7, 4.7**, the highest that was tried |
+| 2.0M; 2.2M | 1.7, 5.6; 2.1, 6.4 | |
+| 2.4M | **1.8, 6.3** | |
+| 2.8M | 2.9, 107 | |
+
+**Sockets meet their target. Rings miss all three: 2.4M against 2.8M, and 1.2 and 3.4 ms against 0.5 and 2.** There is little margin: a short run at 2.2M, under `perf`, had a p99 of 20 ms, and an earlier commit was overloaded at 2.4M on another machine.
+At 2.8M the largest tenant had a backlog in the first two seconds, and the worst delay of each later second was 14 to 28 ms.
+
+CPU time in us per packet, from the samples of that run at 2.2M, without spinning. The prototype's is of its hosts and gateways together, at 6.3M on a 2.8 GHz Xeon with AVX-512.
+
+| Stage | Hosts | Gateways | Sum | Prototype |
+|---|---|---|---|---|
+| AES-GCM | 0.20 | 0.17 | 0.37 | 0.27 |
+| Rings, and copies between queues | 0.18 | 0.19 | 0.37 | 0.22 |
+| The kernel's copies | 0.14 | 0.11 | 0.25 | 0.20 |
+| Functions, tables and prefetching | 0.37 | | 0.37 | 0.10 |
+| Writing the log and applying it twice | 0.16 | | 0.16 | 0.03 |
+| The rest of the kernel | 0.30 | 0.26 | 0.56 | 0.24 for both rows |
+| Links, tunnels and dispatch | 0.38 | About 0.25 | 0.63 | |
+| **Sum** | **1.73** | **About 1.0** | **2.7** | **1.06** |
+
+The last two stages are mostly costs per batch and per record, which shrink with the load. What stands in the way:
+
+- **Of 2.8M:** four host threads have 1.43 us per packet at that rate, and their first five stages take 1.05. The gateways' spare half cannot help them.
+- **Of the median of 0.5 ms:** a packet waits for five batches of hosts and two of gateways, of 100 to 150 us each, and for its ingress period. Shorter periods add records, and made the delay worse.
+  One commit for both vswitches of a chain would remove two of those batches.
+- **Of the p99 of 2 ms:** the largest tenants have 2 ms, and the small ones 4, mostly their ingress period of 2.4 ms. Limiting periods to nine batch times gave 1.4, 3.6 against 1.4, 4.5 in one pair of short runs, which is within the drift. It was not kept.
+
+Not built: encrypting from the output queue into the datagram. It would save one of the hosts' five copies, about 2% (estimated), and needs a cipher that gathers. Segmentation offload in both directions and huge pages were in use already.
+
+The sections below describe the first two periods of this work.
+
 ## The measure
 
 `tests/benchmark/count_instructions.py` replays one node's input under Callgrind. Cells are instructions / data misses per packet.
@@ -35,7 +76,7 @@ A CPU without it selects other code, and was not tried. Callgrind ignores prefet
 | Dispatch on arrival, without `SectionQueue` | 7,773 / 105 | 6,959 / 112 |
 | Inlined lookups, and tables for the link header | | About 100 fewer, summed from the profile |
 
-## Real processes
+## Real processes after the second period
 
 Trials of the scenarios' full length, with median and p99 in ms. A *lossless* trial has a p99 under 10 ms. **Both targets, 1.34M and 2.68M, are missed.**
 
@@ -47,7 +88,7 @@ Trials of the scenarios' full length, with median and p99 in ms. A *lossless* tr
 | 1.22M | | p99 58, 11, 13 | Lossless |
 | 1.64M | | p99 1,711, 1,476, 264 | p99 12, 369 |
 
-Short runs gave lower delays than those, for an unknown reason, so they compare only with each other:
+Short runs on other machines gave lower delays than those, so they compare only with each other:
 
 | State | Sockets, 1M | Sockets, 1.3M or 1.4M | Rings, 1M | Rings, 1.8M |
 |---|---|---|---|---|
@@ -80,7 +121,7 @@ Short runs gave lower delays than those, for an unknown reason, so they compare 
 | 32 or 512 turns per poll instead of 128 | The hosts' kernel share was 27% or 15% instead of 18%. Neither was clearly better. |
 | The lab's search of cf275972 | It gave each Zipf tenant the whole rate, so its first trial always failed. |
 
-## Where the time goes
+## Where the time went
 
 Hosts with rings at 1.8M packets/s, in one overloaded run:
 

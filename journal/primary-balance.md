@@ -35,3 +35,9 @@ With the tenants of `site-sockets.yaml` at 200,000 packets/s, the four switches'
 
 - Small vswitches first, so that few packets wait for a handoff. The largest chain then had no target left, and its switch stayed at 1.77 times the mean. Largest first was not enough either: a chain that exceeds a switch's share is now divided before the others move.
 - A threshold of 15% above the mean and a relief of 10% left `site-sockets` at 1.22. They are 10% and 7%, and two checks a second apart must agree.
+
+## Near a thread's capacity
+
+Those thresholds leave a switch 10 to 17% above the mean, which near capacity is that much of the lossless rate. Above a mean work of 500,000 packets/s they now shrink in proportion, to at least 30%.
+A backup's packet counts a tenth instead of a quarter, because applying the log takes 3% of the hosts' time. For the tenants of `site-rings.yaml` at 2.5M, the planner's test leaves under 5% of imbalance, and 3% of noise in the rates starts no move.
+The gain on real processes was not measured alone.
