@@ -69,6 +69,18 @@ def test_tenant_changes_functions_but_not_resources(cluster, create_slice):
     assert "meter" in own.get_view()["spec"]["vswitches"][0]["functions"][0]
 
 
+def test_tenant_changes_no_link_of_a_slice_with_a_contract(cluster, create_slice):
+    """ISO-1851: another order of vswitches can cross a link between sites several times."""
+    own = create_slice({"firewall": {}}, attachments=[
+        {"name": "lan", "contract": {"committed_packets_per_s": 100}}, {"name": "wan"}])
+    call = create_caller(cluster, "tenant", own.spec["name"])
+    links = [{"from": "lan", "to": "edge.outside"}, {"from": "edge.inside", "to": "wan"}]
+    assert call("PUT", own.path, {**own.spec, "links": links}) == 403
+    own.spec["vswitches"][0]["functions"] = [{"meter": {}}]
+    assert call("PUT", own.path, own.spec) == 200
+    cluster.call_api("PUT", own.path, {**own.spec, "links": links})
+
+
 def test_read_only_changes_nothing_and_a_switch_reaches_nothing(cluster, create_slice):
     tenant = create_slice({"meter": {}})
     call = create_caller(cluster, "read-only", "monitor")

@@ -8,6 +8,7 @@
 #include "reconciler/restore/slice_adoption.h"
 #include "reconciler/state/deletions.h"
 #include "reconciler/state/slice_reports.h"
+#include "spec/contract.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -139,6 +140,13 @@ absl::Status check_tenant_change(const ClusterState& state, const proto::SliceSp
           "functions, and the addresses, next_hops and proxy_prefixes of attachments",
           field->name()));
     }
+  }
+  // The links decide which resources a contract reserves, and how many times.
+  if (const auto* links = descriptor.FindFieldByNumber(proto::SliceSpec::kLinksFieldNumber);
+      has_contract(spec) &&
+      !MessageDifferencer().CompareWithFields(slice->spec(), spec, {links}, {links})) {
+    return absl::PermissionDeniedError(
+        "links: only an operator may change the links of a slice with a contract");
   }
   // The limits apply to each function.
   if (count_functions(spec) > count_functions(slice->spec())) {
