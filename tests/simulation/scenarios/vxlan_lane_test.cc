@@ -126,6 +126,21 @@ TEST_P(VxlanLanes, IdleFlowReturnsInOrderToAGatewayThatMissesTheNotice) {
   }
 }
 
+// Each flow's first packet takes the longest path, to gateway 0, just before the router follows the
+// withdrawal. Its second takes the shortest, so gateway 1 claims the port first.
+TEST_P(VxlanLanes, TheFirstPacketOfANewFlowAtALeavingGatewayGoesFirst) {
+  options.gateway_count = 2;
+  options.anycast->max_convergence_time = {};
+  LaneScenario scenario(options);
+  scenario.environment.run_for(3s);
+  scenario.underlay->route_observer = [&] { scenario.send_packet_per_flow(); };
+  scenario.drain_gateway(0);
+  ASSERT_TRUE(scenario.wait_for_lanes({1}));
+  scenario.underlay->route_observer = [] {};
+  EXPECT_GT(std::ranges::count(scenario.packets, 0U, &Packet::ingress_lane), 10);
+  scenario.expect_no_violation();
+}
+
 // GW-760. Gateway 1 awaits its turn, while the router moves the flows of gateway 0 to it.
 TEST_P(VxlanLanes, NewFlowsMoveInOrderToAGatewayThatAwaitsItsOwnDrain) {
   options.anycast->max_convergence_time = {};
