@@ -24,7 +24,12 @@ inline constexpr Duration kMaxGatewayStall = 300ms;
 // Replaces that if the standby does not suspect the active gateway. A change of the vswitch's
 // primary, which loses no packet, may then suffice. A gateway that still sends gets it too.
 inline constexpr Duration kDisputedTakeoverDelay = 500ms;
-// It also applies above this round trip, because a congested WAN can be silent for a whole lease.
+// A takeover waits at most this long for a gateway whose kernel still answers, and only until a
+// queue of the slice is nearly full. A floating address would expire soon after the second time.
+inline constexpr Duration kMaxGatewayPause = 3s;
+inline constexpr Duration kMaxFloatingGatewayPause = 1500ms;
+// kDisputedTakeoverDelay also applies above this round trip, because a congested WAN can be silent
+// for a whole lease.
 inline constexpr Duration kMaxLocalGatewayRtt = 2ms;
 // A planned move of a vswitch waits at most this long for its primary to decide a takeover.
 inline constexpr Duration kMaxTakeoverDecisionTime = 1s;
@@ -64,6 +69,7 @@ inline constexpr Duration kMoveRequestInterval = 5s;
 static_assert(kTransferDelay < kGatewayLeaseTime && kSuccessorTimeout < kDisputedTakeoverDelay);
 static_assert(kMaxGatewayStall < kDisputedTakeoverDelay &&
               kTenantPathTimeout < kTargetReadyTimeout);
+static_assert(kMaxFloatingGatewayPause + kAddressRefreshInterval < kAddressLifetime);
 static_assert(kRouteConvergenceTime < kPortDrainTimeout);
 static_assert(kAnnouncementLeaseTime < kDisputedTakeoverDelay);
 

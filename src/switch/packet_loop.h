@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "gateway/port/attachment_port.h"
+#include "gateway/port/process_prober.h"
 #include "gateway/port/underlay/closed_ports.h"
 #include "io/task_queue.h"
 #include "io/tunnel_socket.h"
@@ -107,6 +108,7 @@ class PacketLoop final : private Host {
   void restore_learned_state(EndpointId id, const proto::SavedAttachment& saved) override;
   uint32_t get_min_path_mtu(EndpointId id) const override;
   uint32_t get_learned_state_version(EndpointId id) const override;
+  Time probe_process(Address gateway) override { return prober_.probe_process(gateway, now_); }
   EgressResult write_egress(EndpointId id, Bytes records) override;
   void send_report(proto::SwitchMessage message) override;
   Outcome run_guarded(EndpointId vswitch_id, absl::FunctionRef<void()> call) override;
@@ -126,6 +128,7 @@ class PacketLoop final : private Host {
   std::optional<AttachmentContext> attachment_context_;
   absl::flat_hash_map<EndpointId, std::unique_ptr<AttachmentPort>> attachments_;
   ClosedPorts closed_ports_;
+  ProcessProber prober_;
   std::atomic<bool> has_orphaned_output_ = false;
   // The TAP device that each attachment last had open, in this or an earlier process.
   absl::flat_hash_map<EndpointId, std::string> opened_tap_names_;

@@ -31,6 +31,7 @@
 #include "switch/page_arena.h"
 #include "switch/query_queue.h"
 #include "switch/stop_sequence.h"
+#include "transport/acceptor.h"
 #include "transport/cpu_affinity.h"
 
 namespace zinnia {
@@ -213,6 +214,20 @@ class SwitchDaemon {
       record_ = *std::move(record);
     }
     return record.status();
+  }
+
+  // See ProcessProber. The connections carry nothing.
+  void accept_process_probes() {
+    const Address address = packet_loop_->get_tunnel().get_address();
+    const absl::StatusOr<HostPort> host_port = parse_host_port(format_address(address));
+    auto acceptor = Acceptor::create(control_loop_, *host_port, nullptr, {},
+                                     [](std::unique_ptr<Stream>, const HostPort&) {});
+    if (!acceptor.ok()) {
+      spdlog::warn("{}; a standby will take a pause of this gateway for a crash",
+                   std::string(acceptor.status().message()));
+      return;
+    }
+    probe_acceptor_ = *std::move(acceptor);
   }
 
   void enable_restart(GatewayRestart::Program program, const Incarnation& incarnation) {
@@ -521,6 +536,7 @@ class SwitchDaemon {
   std::optional<GatewayRestart> restart_;
   std::optional<MountMonitor> mount_monitor_;
   std::optional<GatewayRecord> record_;
+  std::unique_ptr<Acceptor> probe_acceptor_;
   // Empty before SIGTERM.
   std::optional<StopSequence> stop_sequence_;
   Time reconnect_deadline_ = Time::min();
@@ -607,6 +623,9 @@ absl::Status run_switch(const SwitchOptions& options) {
       } else if (!status.ok()) {
         spdlog::warn("{}", std::string(status.message()));
       }
+    }
+    if (options.is_gateway) {
+      daemon.accept_process_probes();
     }
     daemon.connect_to_controllers(options.controllers, *tls);
   }

@@ -7,6 +7,7 @@ import pathlib
 import signal
 import struct
 import subprocess
+import time
 
 import pytest
 from scapy.layers.inet import IP, UDP
@@ -228,6 +229,20 @@ def test_a_standby_takes_over_from_a_killed_gateway(tenant):
     assert tenant.get_lan()["takeover_count"] == "1"
     assert "mobile/lan: gateway gw2 has taken over from gw1" in run_cli(
         tenant.cluster, "events").stdout
+
+
+def test_a_paused_gateway_loses_nothing_and_is_not_replaced(tenant: MobileSlice) -> None:
+    """GW-14."""
+    tenant.connect_client("lan-gw2")
+    packets = [PACKET / str(index) for index in range(100)]
+    with pause_switch(tenant.cluster, "gw1"):
+        for packet in packets:
+            tenant.source.send_packets(packet)
+            tenant.wan.send_packets(packet)
+            time.sleep(0.01)
+    tenant.source.expect_packets(*packets)
+    tenant.wan.expect_packets(*packets)
+    assert (tenant.get_lan()["gateway"], tenant.get_lan()["takeover_count"]) == ("gw1", "0")
 
 
 def test_a_deposed_gateway_sends_nothing_to_a_new_connection(tenant):

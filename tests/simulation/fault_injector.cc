@@ -98,7 +98,7 @@ Fault FaultInjector::draw_switch_fault(FaultKind kind, SimulatedSwitch& target,
         return other.machine == target.machine;
       }));
     case FaultKind::kSwitchPause:
-      return create_pause(target);
+      return target.index % 2 == 0 ? create_pause(target) : create_process_stop(target);
     case FaultKind::kSwitchIsolation:
       return draw_path_fault(random_.draw_option({kCut, kDatagramCut}), {&target}, others);
     case FaultKind::kPathCut:

@@ -38,6 +38,16 @@ Fault create_pause(Process& process) {
           {&process}};
 }
 
+Fault create_process_stop(Process& process) {
+  return {"stop of " + process.name,
+          [&process](int step) {
+            process.stop_count += step;
+            step > 0 ? process.pause_process() : process.resume_process();
+          },
+          true,
+          {&process}};
+}
+
 Fault create_blocked_egress(SimulatedSwitch& gateway) {
   return {"blocked egress at " + gateway.name,
           [&gateway](int step) { step > 0 ? gateway.block_egress() : gateway.unblock_egress(); },

@@ -34,7 +34,10 @@ void inject_fault(Cluster& cluster, Fault fault, Duration duration);
 
 // The processes restart when the fault ends. Those that have already crashed are left alone.
 Fault create_crash(const Cluster& cluster, Processes processes, bool is_silent = true);
+// As of a virtual machine, whose kernel pauses too.
 Fault create_pause(Process& process);
+// As by SIGSTOP.
+Fault create_process_stop(Process& process);
 Fault create_blocked_egress(SimulatedSwitch& gateway);
 Fault create_slow_reader(SimulatedSwitch& gateway);
 // Cuts the controller off from the store's majority.

@@ -28,6 +28,7 @@ class Process {
 
   bool is_alive() const { return is_alive_; }
   bool is_running() const { return is_alive_ && pause_count_ == 0; }
+  bool is_kernel_answering() const { return is_alive_ && pause_count_ <= stop_count; }
   size_t get_queue_length() const { return queued_actions_.size(); }
   uint64_t get_start_count() const { return start_count_; }
   // Has an offset of up to a day and a drift of up to 500 ppm.
@@ -38,6 +39,8 @@ class Process {
   const std::string name;
   const size_t site;
   const size_t machine;
+  // The pauses that stop only the process, so that its kernel still answers.
+  int stop_count = 0;
 
  protected:
   virtual void handle_start() = 0;

@@ -232,6 +232,13 @@ void SimulatedSwitch::set_port_mode(EndpointId id, PortMode mode, const View& vi
   cluster_.ports.handle_port_mode(*this, id, mode, view);
 }
 
+Time SimulatedSwitch::probe_process(Address gateway) {
+  const SimulatedSwitch& target = *cluster_.switches.at(gateway.get_port() - 1);
+  const bool is_cut = cluster_.network.get_faults(*this, target).cut_count > 0 ||
+                      cluster_.network.get_faults(target, *this).cut_count > 0;
+  return target.is_kernel_answering() && !is_cut ? read_clock() : Time::min();
+}
+
 PortState SimulatedSwitch::get_port_state(EndpointId id) const {
   const Port& port = open_attachments_.at(id);
   return {

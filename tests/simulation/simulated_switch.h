@@ -95,6 +95,7 @@ class SimulatedSwitch : public Process, private Host, private CopyWorker {
   void close_attachment(EndpointId id) override;
   void set_port_mode(EndpointId id, PortMode mode, const View& view) override;
   PortState get_port_state(EndpointId id) const override;
+  Time probe_process(Address gateway) override;
   EgressResult write_egress(EndpointId id, Bytes records) override;
   void send_report(proto::SwitchMessage message) override;
   void set_anycast_route(EndpointId id, bool is_announced) override {

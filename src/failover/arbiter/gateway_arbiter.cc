@@ -185,6 +185,13 @@ Time GatewayArbiter::send_confirmations(Primary& primary, Time now) {
   return confirmations_.empty() ? kNever : get_commit_poll_time(now);
 }
 
+bool GatewayArbiter::is_gateway_paused(const Search& search, Time now) {
+  return !search.is_vacant && std::ranges::any_of(search.answers, [&](const auto& entry) {
+    return now - entry.second.time < kSuccessorTimeout &&
+           entry.second.state.is_active_gateway_paused();
+  });
+}
+
 Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, bool is_unclaimed,
                                          Time now) const {
   const Location location = context_.slice.forwarding.get_location(id);
@@ -302,7 +309,12 @@ Time GatewayArbiter::run_search(Primary& primary, const LinkEnd& end, Time now) 
       });
   // A standby may have missed the closure of a drained link, and would send on that link.
   const bool is_drained = primary.is_input_stopped(id);
-  search.successor = has_majority() && knows_gateways && !is_drained
+  // Waiting keeps the packets inside the gateway, until those that wait for it would overflow.
+  const bool is_waiting = is_gateway_paused(search, now) && !slice.moves.has_full_queue(now);
+  if (is_waiting) {
+    context_.slice.moves.report_move();
+  }
+  search.successor = has_majority() && knows_gateways && !is_drained && !is_waiting
                          ? choose_successor(id, search, is_unclaimed, now)
                          : Address{};
   if (search.successor != Address{}) {

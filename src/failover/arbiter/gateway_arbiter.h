@@ -97,6 +97,8 @@ class GatewayArbiter {
   Time get_commit_poll_time(Time now) const;
   Duration get_lease_time(Address gateway) const;
   Search& open_search(EndpointId id, const Location& location, Time now);
+  // See PeerPauseMonitor.
+  static bool is_gateway_paused(const Search& search, Time now);
   // Returns Address{} if no standby may take over yet.
   Address choose_successor(EndpointId id, const Search& search, bool is_unclaimed, Time now) const;
   // Returns the end of the delivered outputs, if a handoff's target is known to have delivered

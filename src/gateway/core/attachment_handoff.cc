@@ -74,6 +74,9 @@ void AttachmentRole::handle_query(const GatewayMessage& message, Time now) {
   slice_.local.monitor.request_proof(move_id != 0 ? get_primary() : location.address, now);
   if (move_id == 0) {
     standby_leases_.handle_search(now);
+    if (location.address != slice_.local.address) {
+      pause_monitor_.probe_gateway(location.address, now);
+    }
   } else if (!query.source_lacks_client()) {
     request_path_proof(move_id, now);
     ping_remote({move_id, true});

@@ -318,7 +318,9 @@ void AttachmentRole::handle_message(const GatewayMessage& message, Time now) {
       standby_updates_.handle_update(message.standby_update());
       break;
     case GatewayMessage::kVerdict:
-      if (move_peer_monitor_.accepts_verdict(message.verdict())) {
+      if (move_peer_monitor_.accepts_verdict(message.verdict()) &&
+          (!pause_monitor_.is_paused(get_move_peer(), is_floating(), now) ||
+           slice_.moves.has_full_queue(now))) {
         replace_partner();
       }
       break;
@@ -365,8 +367,9 @@ GatewayMessage AttachmentRole::build_state(uint64_t move_id, Time now) const {
                                !former_link_->get_sender().is_drained() &&
                                !former_link_->get_sender().is_stalled());
   state.set_reaches_vswitch(has_recent_proof(get_primary(), now));
-  state.set_reaches_active_gateway(
-      !slice_.local.monitor.is_silent(slice_.forwarding.get_location(id_).address));
+  const Address active_address = slice_.forwarding.get_location(id_).address;
+  state.set_reaches_active_gateway(!slice_.local.monitor.is_silent(active_address));
+  state.set_is_active_gateway_paused(pause_monitor_.is_paused(active_address, is_floating(), now));
   return message;
 }
 
@@ -513,6 +516,9 @@ Time AttachmentRole::run_first_steps(Time now) {
   deadline = std::min(
       {deadline, run_confirmation(now),
        move_peer_monitor_.run(slice_, id_, attachment_.end_.peer_id, get_move_peer(), now)});
+  if (move_peer_monitor_.is_suspecting()) {
+    pause_monitor_.probe_gateway(get_move_peer(), now);
+  }
   deadline =
       std::min(deadline, context_.is_active()
                              ? lease_.run(slice_, id_, attachment_.end_.peer_id, is_floating(), now)

@@ -5,6 +5,7 @@
 #include "gateway/core/attachment_move.h"
 #include "gateway/core/client_confirmation.h"
 #include "gateway/core/move_peer_monitor.h"
+#include "gateway/core/peer_pause_monitor.h"
 #include "gateway/core/standby_leases.h"
 #include "gateway/core/standby_updates.h"
 #include "link/link.h"
@@ -190,6 +191,8 @@ class AttachmentRole final : public AttachmentKind {
   bool has_port_change_ = false;
   ClientConfirmation confirmation_;
   MovePeerMonitor move_peer_monitor_;
+  // For the active gateway while the primary searches, or for the other gateway of a move.
+  PeerPauseMonitor pause_monitor_{slice_, context_.host};
   StandbyLeases standby_leases_{slice_, id_};
   // See AttachmentStatus.
   uint64_t takeover_move_id_ = 0;

@@ -12,6 +12,7 @@ class MovePeerMonitor {
  public:
   // The partner has answered, perhaps through a relay.
   void handle_answer() { suspicion_start_ = kNever; }
+  bool is_suspecting() const { return suspicion_start_ != kNever; }
   // Whether `verdict` confirms the current suspicion, and the partner's lease has expired.
   bool accepts_verdict(const proto::GatewayMessage::Suspicion& verdict) const;
 

@@ -157,6 +157,10 @@ class PortHost {
   // The number of changes of that state.
   virtual uint32_t get_learned_state_version(EndpointId /*id*/) const { return 0; }
 
+  // Asks the kernel of another gateway whether its process exists. Returns when the latest attempt
+  // began that it has accepted, or Time::min() if it has refused a later one.
+  virtual Time probe_process(Address /*gateway*/) { return Time::min(); }
+
   // `records` holds one or more whole records, each an Ethernet frame.
   virtual EgressResult write_egress(EndpointId id, Bytes records) = 0;
 };

@@ -492,6 +492,63 @@ TEST_P(Gateway, StandbyTakesOverWithoutAController) {
   }
 }
 
+// GW-14
+TEST_P(Gateway, AStoppedProcessLosesNothing) {
+  GatewayScenario scenario(GetParam());
+  const Duration duration = GetParam() == Mobility::kStream ? 2800ms : 1400ms;
+  scenario.start_fault(create_process_stop(scenario.get_switch(0)), duration);
+  scenario.run_slowly_for(duration + 500ms);
+  scenario.expect_no_loss(duration + 200ms);
+  EXPECT_EQ(scenario.get_counter("gateway_takeovers"), 0);
+}
+
+// GW-14
+TEST_P(Gateway, AStopOfEitherProcessInAMoveLosesNothing) {
+  for (const size_t index : {0, 1}) {
+    sweep_move([&](GatewayScenario& scenario) {
+      scenario.start_fault(create_process_stop(scenario.get_switch(index)), 1s);
+      scenario.run_slowly_for(3s);
+      scenario.expect_no_loss(2500ms);
+      EXPECT_EQ(scenario.get_lan().takeover_count(), 0);
+    });
+  }
+}
+
+TEST_P(Gateway, AProcessThatStaysStoppedOrThenCrashesIsReplaced) {
+  const Duration max_pause =
+      GetParam() == Mobility::kStream ? kMaxGatewayPause : kMaxFloatingGatewayPause;
+  for (const bool crashes : {false, true}) {
+    GatewayScenario scenario(GetParam());
+    scenario.start_fault(create_process_stop(scenario.get_switch(0)), 5s);
+    scenario.run_slowly_for(crashes ? 700ms : max_pause);
+    EXPECT_EQ(scenario.get_counter("gateway_takeovers"), 0);
+    if (crashes) {
+      scenario.crash_processes({&scenario.get_switch(0)}, 5s);
+    }
+    scenario.run_for(150ms);
+    EXPECT_EQ(scenario.get_gateway(0).name, "gw1");
+    scenario.expect_no_violation();
+  }
+}
+
+TEST(GatewayTakeover, AStoppedProcessIsReplacedBeforeAQueueOverflows) {
+  GatewayScenario scenario(Mobility::kStream, {.chain = {.bits_per_s = 100'000'000}});
+  scenario.start_traffic(150us, kMaxFrameSize);
+  scenario.run_for(100ms);
+  // The packets for `wan` wait in the ingress queue of `lan`.
+  scenario.start_fault(create_process_stop(scenario.get_switch(1)), 5s);
+  scenario.run_for(1s);
+  EXPECT_EQ(scenario.get_gateway(1).name, "gw1");
+  scenario.run_for(kMaxGatewayPause - 1200ms);
+  EXPECT_EQ(scenario.get_gateway(1).name, "gw0");
+  const proto::SliceView& slice = scenario.get_slice_view();
+  EXPECT_FALSE(scenario.get_switch(0)
+                   .read_statistics(slice.id(), scenario.get_lan().id())
+                   .drops()
+                   .contains("queue_full"));
+  scenario.expect_no_violation();
+}
+
 TEST_P(Gateway, ShortPauseOrACutFromThePrimaryAloneCausesNoTakeover) {
   GatewayScenario scenario(GetParam());
   scenario.cut_paths({&scenario.get_switch(0)}, {&scenario.get_host(0)}, 1s);
