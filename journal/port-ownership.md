@@ -39,7 +39,7 @@ A reply must reach the subscriber who asked, or nobody. After a loss of state, a
 | Split, merge | The target gets the source's quarantines with the start of the transfer, and scans after the cut-over. |
 | Update | Quarantines have their own ports and end, so `ports` and timeouts may change. |
 | Restore | The switches return quarantines and claims. If they are lost too, the backup's claim applies, and a load balancer holds all its UDP backends. |
-| Upgrade | Below level 5, the parity of the number of losses selects the end. That is weaker than 0.3.1 for a second loss within 420 s, and for a merge after a loss, until the finalization. |
+| Upgrade | Without a quarantine, the NAT assumes that its predecessor had level 4's range for that number of losses, and adds it to its own claim. The first version only chose an end by that number. A model tester saw that a second loss then reused the first generation's ports, also after the finalization. Below level 5, a merge after a loss is still weaker than in 0.3.1, which refused it. |
 
 It replaced the alternating ranges, the repeat counts, and the refusals of merges and updates during a recovery period. A remote replica's recovery ports stay, because a site that is cut off reports nothing for as long as it runs.
 

@@ -335,7 +335,7 @@ TEST_F(UnclaimedPortTest, TheHoldOfAllPortsAfterALossOfStateFollowsItsBuckets) {
 constexpr std::string_view kSmallNat =
     "functions {id: 1 nat {pool: '203.0.113.1' ports: '1024-2047'}}";
 
-TEST(EmptyRestartTest, WithoutAClaimConsecutiveGenerationsStartAtOppositeEnds) {
+TEST(EmptyRestartTest, WithoutAClaimConsecutiveGenerationsShareNoPort) {
   std::vector<ByteVector> lost_requests;
   for (uint32_t loss_count = 0; loss_count < 8; ++loss_count) {
     TestVSwitch vswitch{.shard_count = 1};
@@ -391,6 +391,30 @@ TEST_F(NatQuarantineTest, RepeatedLossesReuseNoPortAndRefuseFlowsOnlyOnceNoneIsL
   }
   set_ledger(start_generation(), {});
   EXPECT_EQ(open_mappings(1100), 1024);
+}
+
+// The first loss precedes feature level 5, as in a cold upgrade, and leaves no quarantine.
+TEST_F(NatQuarantineTest, AClaimCoversAPredecessorThatHadNone) {
+  start_generation();
+  ASSERT_EQ(open_mappings(400), 400);
+  TestVSwitch& second = start_generation();
+  ledger.quarantines.Clear();
+  set_ledger(second, ledger);
+  second.store.set_state_loss(Time{}, 1);
+  ASSERT_EQ(open_mappings(50), 50);
+  start_generation().store.set_state_loss(Time{}, 2);
+  EXPECT_EQ(open_mappings(1024), 448);
+  EXPECT_EQ(count_misdelivered_replies(), 0);
+}
+
+TEST_F(NatQuarantineTest, WithoutClaimsTwoLossesReuseNoPortOfALightLoad) {
+  for (uint32_t loss_count = 0; loss_count <= 2; ++loss_count) {
+    TestVSwitch& vswitch = start_generation();
+    set_ledger(vswitch, {});
+    vswitch.store.set_state_loss(Time{}, loss_count);
+    ASSERT_EQ(open_mappings(60), 60);
+    EXPECT_EQ(count_misdelivered_replies(), 0);
+  }
 }
 
 TEST_F(NatQuarantineTest, ThirtyLossesOfALightlyLoadedNatLeavePorts) {

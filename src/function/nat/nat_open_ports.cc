@@ -31,7 +31,7 @@ GroupSizes count_addresses_by_group(const RangeSet& addresses) {
 auto NatOpenPorts::list_quarantined_ports(const PortLedger& ledger)
     -> std::vector<QuarantinedPorts> {
   std::vector<QuarantinedPorts> lists(kListCount);
-  if (ledger.quarantines.empty() || settings_.recovery_port_count == 0) {
+  if (settings_.recovery_port_count == 0) {
     return lists;
   }
   const RangeSet pool = parse_bounds(settings_.pool.list_bounds());
@@ -41,6 +41,7 @@ auto NatOpenPorts::list_quarantined_ports(const PortLedger& ledger)
       continue;
     }
     is_descending_ = !quarantine.claim().is_descending();
+    assumed_claim_.Clear();
     const GroupSizes group_sizes = count_addresses_by_group(addresses);
     for (const proto::PortClaim::Ports& ports : quarantine.claim().ports()) {
       const auto add_group = [&](uint8_t group) {
@@ -54,7 +55,32 @@ auto NatOpenPorts::list_quarantined_ports(const PortLedger& ledger)
       }
     }
   }
+  for (const proto::PortClaim::Ports& ports : assumed_claim_.ports()) {
+    is_descending_ = true;
+    for (uint32_t group = 0; group < kGroupCount; ++group) {
+      lists[get_list_index(group, ports.protocol())].push_back(&ports);
+    }
+  }
   return lists;
+}
+
+// Release 0.3.1 alternated between two ranges of the first tier's size. Consecutive generations
+// without a claim also start in different halves of the ports above those.
+void NatOpenPorts::assume_lost_ports(uint8_t protocol, uint32_t loss_count) {
+  const uint32_t size = settings_.get_first_tier_size();
+  const uint64_t begin = settings_.ports.first;
+  const uint64_t end = settings_.ports.last + 1;
+  const uint64_t ranges_end = std::min(begin + 2 * size, end);
+  const uint64_t middle = (ranges_end + end) / 2;
+  RangeSet ports;
+  if (loss_count % 2 != 0) {
+    ports.add({begin, begin + size}).add({ranges_end, middle});
+  } else {
+    ports.add({begin + size, ranges_end}).add({middle, end});
+  }
+  proto::PortClaim::Ports& entry = *assumed_claim_.add_ports();
+  entry.set_protocol(protocol);
+  *entry.mutable_port_bounds() = format_bounds(ports);
 }
 
 auto NatOpenPorts::make_plan(std::optional<PortRange> allowed_ports,
@@ -79,10 +105,12 @@ auto NatOpenPorts::make_plan(std::optional<PortRange> allowed_ports,
       const uint32_t block_rest =
           is_descending_ ? (end - 1) % kPortsPerBlock + 1 : kPortsPerBlock - begin % kPortsPerBlock;
       const uint32_t size = std::min({end - begin, block_rest, missing_count});
-      const uint32_t first = is_descending_ ? (end -= size) : (begin += size) - size;
+      const uint32_t first = is_descending_ ? end - size : begin;
+      (is_descending_ ? end : begin) = is_descending_ ? first : first + size;
       plan.segments.push_back(
           {static_cast<uint16_t>(first), static_cast<uint16_t>(first + size - 1)});
-      if ((missing_count -= size) == 0) {
+      missing_count -= size;
+      if (missing_count == 0) {
         plan.tier_ends.push_back(plan.segments.size());
         missing_count = tier_size;
       }
@@ -101,6 +129,7 @@ void NatOpenPorts::reset_lists(const PortLedger& ledger, Time clock) {
   const Time loss_clock = clock - std::min(store_.get_state_loss_age(clock), clock);
   valid_until_ = kNever;
   is_descending_ = false;
+  assumed_claim_.Clear();
   std::array<std::optional<PortRange>, kNatProtocols.size()> allowed_ports;
   for (size_t index = 0; index < kNatProtocols.size(); ++index) {
     const Time period_end = loss_clock + settings_.get_recovery_period(kNatProtocols[index]);
@@ -108,8 +137,9 @@ void NatOpenPorts::reset_lists(const PortLedger& ledger, Time clock) {
     allowed_ports[index] = settings_.get_allocatable_ports(is_recovering ? loss_count : 0);
     if (is_recovering) {
       valid_until_ = std::min(valid_until_, period_end);
-      // For a predecessor whose claim no controller has, as below kPortClaimLevel.
-      is_descending_ = loss_count % 2 != 0;
+      if (!settings_.reserves_recovery_ports && settings_.recovery_port_count != 0) {
+        assume_lost_ports(kNatProtocols[index], loss_count);
+      }
     }
   }
   const std::vector<QuarantinedPorts> quarantined_ports = list_quarantined_ports(ledger);
@@ -171,6 +201,7 @@ double NatOpenPorts::get_usable_port_count() const {
 
 void NatOpenPorts::add_to_claim(proto::PortClaim& claim) const {
   claim.set_is_descending(is_descending_);
+  claim.MergeFrom(assumed_claim_);
   // A plan belongs to one protocol.
   std::map<std::pair<uint16_t, uint8_t>, proto::PortClaim::Ports*> entries;
   for (uint32_t index = 0; index < kListCount; ++index) {

@@ -76,6 +76,8 @@ class NatOpenPorts {
   };
   using QuarantinedPorts = std::vector<const proto::PortClaim::Ports*>;
 
+  // Adds to `assumed_claim_`.
+  void assume_lost_ports(uint8_t protocol, uint32_t loss_count);
   // By list. It also selects the direction.
   std::vector<QuarantinedPorts> list_quarantined_ports(const PortLedger& ledger);
   Plan make_plan(std::optional<PortRange> allowed_ports,
@@ -87,6 +89,9 @@ class NatOpenPorts {
   uint32_t state_loss_count_ = 0;
   std::vector<List> lists_;
   std::vector<Plan> plans_;
+  // What a predecessor probably used, if no quarantine tells, as after a loss below
+  // kPortClaimLevel. It counts as quarantined, and is part of the claim.
+  proto::PortClaim assumed_claim_;
   bool is_descending_ = false;
   bool has_opened_further_tiers_ = false;
 };

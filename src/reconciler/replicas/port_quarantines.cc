@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/sort_by_key.h"
 #include "base/state_loss_count.h"
 #include "function/common/range_set.h"
 #include "function/load_balancer/balancer_port_claim.h"
@@ -215,10 +216,9 @@ void merge_port_quarantines(const PortQuarantines& added, PortQuarantines& quara
     }
   }
   // The newest ones end last, and the last one selects a NAT's direction.
-  std::stable_sort(quarantines.pointer_begin(), quarantines.pointer_end(),
-                   [](const PortQuarantine* first, const PortQuarantine* second) {
-                     return first->ends_at_s() < second->ends_at_s();
-                   });
+  std::vector<PortQuarantine> sorted(quarantines.begin(), quarantines.end());
+  sort_by_key(sorted, [](const PortQuarantine& quarantine) { return quarantine.ends_at_s(); });
+  quarantines.Assign(sorted.begin(), sorted.end());
 }
 
 void update_port_claims(const VSwitchStep& vswitch) {
