@@ -37,7 +37,7 @@ Only the tenant could tell the runs apart. VXLAN and TAP have no acknowledgement
 
 **Ingress.** A frame that only the stopped gateway has received exists nowhere else. If that gateway was only paused, it could forward the frame later, but behind newer frames of the same flow.
 
-**Pauses.** Until it ends, a pause or a partition looks like a crash. A rule that never takes over from a paused gateway therefore never takes over from a crashed one. An attachment with one `gateway` has that rule.
+**Pauses.** Until it ends, a partition or the pause of a machine looks like a crash, unlike [that of a process](bugs/GW-14-target-pause-in-handoff.md). A rule that never takes over from a paused gateway therefore never takes over from a crashed one. An attachment with one `gateway` has that rule.
 
 ## A deposed gateway and a new connection
 

@@ -16,3 +16,6 @@ The watermark's lag then grew faster than the wait, until the interval reached i
 With 20 routers on a heavily loaded machine, the entries stayed for 9, 7 and 30 s, and beyond 41 s in a fourth run. They match no packet, and `zinnia flows` omits them.
 From the source: the complete watermark needs up to 64 passages in sequence, each link sends at most one query per interval, and a repeated query ends the reports of partial watermarks. The interval of the checks is therefore not the only delay.
 A mesh that has no packet in flight could prove that in one round, with each link's counts of sent and read bytes. That was not built.
+
+Pushing each level as soon as it arrives was reasoned and rejected. It would take 64 hops instead of 64 polls, but a round of 20 routers is 380 links times 64 reports, and a busy mesh would run rounds without a pause:
+up to about 30 times the present messages, for entries that match no packet.

@@ -1,6 +1,6 @@
 # GW-14: a long pause of a move's target lost packets
 
-**Fixed until the target serves the tenant. No fix is possible after that: see "What remains".**
+**Fixed for a paused process, as the last section describes. Open for a paused machine.**
 
 **Found by** a model tester that checked recorded histories.
 
@@ -34,3 +34,27 @@ until the target returns, which after a crash is never, or else let them overtak
 **Tests.** `GatewayFaultTest.APauseOfTheTargetBeforeItReceivesTheHandoffLosesNothing` and `ATargetThatResumesAfterTheTakeoverDoesNotStartItsClient` fail without the fix.
 `ANewPrimaryRepeatsNothingThatALostTargetHasDelivered` guards against duplicates.
 `KnownBugAPausedFloatingTargetLosesTheFramesThatItHolds` is an expected failure. It also checks that the target counts those frames when it resumes.
+
+## A paused process is no crashed one
+
+"No fix is possible" assumed that a pause looks like a crash. That holds for datagrams only. A stopped process's kernel completes TCP handshakes for it, a crashed one's refuses them, and a failed machine is silent.
+
+**How it showed.** With default settings, one pause of 1 s lost 756 of 32,273 packets if the attachment had a standby, and none otherwise.
+
+**Fix.** Each gateway listens on its tunnel port over TCP. While the primary searches for a successor, each standby connects there every 40 ms, and reports a gateway that accepts but sends no datagram (`PeerPauseMonitor`).
+The primary then orders no takeover, and announces a move, so that the other queues use their reserve. It gives up when one of them is nearly full, since waiting would then lose packets too. The gateways of a move treat each other likewise.
+
+| Rejected on paper | Reason |
+|---|---|
+| Keepalives on a lasting connection | They need a connection for each pair of gateways, and come once a second at best. |
+| The primary's switch connects | Every switch would need that port, and a primary that is cut off alone would learn nothing. |
+| No limit | A hung process would stop an idle tenant for good. |
+| More than 1.5 s for a floating address | The kernel removes it 1.75 to 2 s after the pause began. |
+
+**Cost.** A process that hangs, or a partition that passes TCP but no UDP, is replaced after 3 s instead of 350 ms. If a floating address's ingress overflows the paused gateway's socket while no other queue fills, the wait loses more than a takeover would (inferred).
+
+**What remains.** A paused machine, and a pause during a restart in place, when nothing listens. Stream clients could repeat what a gateway held, with sequence numbers; that was not built.
+[GW-12](GW-12-floating-address-expires-without-majority.md) and [GW-37](GW-37-floating-move-loses-pings-under-overload.md) do not gain: an answering kernel does not prove that a silent standby has not taken over, and it renews no address.
+
+**Tests.** `Gateway.AStoppedProcessLosesNothing`, `AStopOfEitherProcessInAMoveLosesNothing`, `AProcessThatStaysStoppedOrThenCrashesIsReplaced`, `GatewayTakeover.AStoppedProcessIsReplacedBeforeAQueueOverflows`,
+and `test_a_paused_gateway_loses_nothing_and_is_not_replaced` on real processes. The simulator's random pauses stop only the process on every second switch.
