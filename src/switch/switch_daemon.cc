@@ -210,10 +210,11 @@ class SwitchDaemon {
 
   absl::Status open_gateway_record(const std::string& directory) {
     absl::StatusOr<GatewayRecord> record = GatewayRecord::open_record(directory, hello_);
-    if (record.ok()) {
-      record_ = *std::move(record);
+    if (!record.ok()) {
+      return record.status();
     }
-    return record.status();
+    record_ = *std::move(record);
+    return absl::OkStatus();
   }
 
   // See ProcessProber. The connections carry nothing.

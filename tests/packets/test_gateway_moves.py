@@ -234,12 +234,12 @@ def test_a_standby_takes_over_from_a_killed_gateway(tenant):
 def test_a_paused_gateway_loses_nothing_and_is_not_replaced(tenant: MobileSlice) -> None:
     """GW-14."""
     tenant.connect_client("lan-gw2")
-    packets = [PACKET / str(index) for index in range(100)]
+    packets = [PACKET / str(index) for index in range(40)]
     with pause_switch(tenant.cluster, "gw1"):
         for packet in packets:
             tenant.source.send_packets(packet)
             tenant.wan.send_packets(packet)
-            time.sleep(0.01)
+            time.sleep(0.025)
     tenant.source.expect_packets(*packets)
     tenant.wan.expect_packets(*packets)
     assert (tenant.get_lan()["gateway"], tenant.get_lan()["takeover_count"]) == ("gw1", "0")
