@@ -61,6 +61,7 @@ class LinkReceiver {
       report_progress();
     }
   }
+  uint64_t get_free_limit() const { return free_limit_; }
   // While it is paused, peek_packets() returns nothing. Returns whether that has changed.
   bool set_paused(bool is_paused) { return std::exchange(is_paused_, is_paused) != is_paused; }
 

@@ -308,6 +308,10 @@ absl::Status OutputRetention::check_pins() const {
                            pins.front().log_position < pinned_position_))) {
       return absl::InternalError(absl::StrCat("the pins of link ", index, " are outdated"));
     }
+    if (!pins.empty() &&
+        links_[index]->get_receiver().get_free_limit() > pins.front().input_offset) {
+      return absl::InternalError(absl::StrCat("link ", index, " may free its pinned input"));
+    }
   }
   return absl::OkStatus();
 }
