@@ -106,6 +106,11 @@ struct Sandbox {
 
 // Compiled code, which has the same effects as interpret_code(). See jit/program_compiler.h.
 struct MachineCode {
+  // Clang's sanitizer would read a type signature before the entry point.
+  __attribute__((no_sanitize("undefined"))) uint64_t run_code(Sandbox& sandbox) const {
+    return entry_point(&sandbox);
+  }
+
   uint64_t (*entry_point)(Sandbox*);
 };
 

@@ -56,7 +56,7 @@ auto run_code(const ValidCode& code, const MachineCode* machine_code, bool is_pa
   sandbox.map_region(kContextRegion, regions[is_packet_first ? 1 : 0], kRegionSize, false);
   sandbox.budget = 1000;
   const uint64_t result =
-      machine_code != nullptr ? machine_code->entry_point(&sandbox) : interpret_code(code, sandbox);
+      machine_code != nullptr ? machine_code->run_code(sandbox) : interpret_code(code, sandbox);
   const size_t stack_size = size_t{code.get_frame_count()} * kFrameSize;
   check_invariant(std::all_of(sandbox.stack.begin() + stack_size, sandbox.stack.end(),
                               [](uint8_t byte) { return byte == 0xee || byte == 0x11; }),

@@ -65,7 +65,10 @@ TEST(ProgramValidator, RefusesWhatTheMachineCodeDoesNotCheck) {
 }
 
 TEST(ProgramRecords, TextUsesTheFieldsOfTheSource) {
-  const Layout layout = link_test_program("commands.c", "read_environment")->variables(0).layout();
+  const proto::ProgramModule module = link_test_program("commands.c", "read_environment").value();
+  const Layout layout =
+      std::ranges::find(module.variables(), "settings", &proto::ProgramModule::Variable::name)
+          ->layout();
   const std::string text = "delta=-32768 port=80 mac=02:00:00:00:00:ff weights[0]=0 weights[1]=7";
   ByteVector record(layout.size());
   ASSERT_EQ(parse_record(layout, text, record), absl::OkStatus());

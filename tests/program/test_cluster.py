@@ -105,6 +105,28 @@ def test_counts_are_exact_through_splits_and_merges(cluster: Any, create_slice: 
         run_zinnia("merge", tenant.spec["name"], "--shards", "1", environment=cluster.environment)
 
 
+def test_two_programs_that_amplify_each_other_stop_no_move_and_no_other_tenant(
+        create_slice: Any) -> None:
+    placement = {"initial_switch": "s1", "initial_backups": ["s2", "s3"]}
+    other = create_slice(limits=LIMITS, vswitches=[
+        {"name": "edge", "functions": [make_counter()], **placement}])
+    tenant = create_slice(
+        limits={"program_cpu": 0.05},
+        vswitches=[{"name": name, **placement, "functions": [{"program": {
+            "module": build_module("commands.c", "amplify_packet"),
+            "constants": [{"name": "passing_port", "value": port}]}}]}
+            for name, port in (("left", "1"), ("right", "2"))],
+        links=[{"from": "lan", "to": "left.inside"}, {"from": "left.outside", "to": "right.inside"},
+               {"from": "right.outside", "to": "wan"}])
+    with CountedTraffic(other).send_meanwhile():
+        tenant.lan.send_packets(make_counted_frame(0))
+        wait_until(lambda: tenant.get_drop_count("queue_full") > 0, "a full queue")
+        tenant.move_vswitch("left")
+        for vswitch in tenant.spec["vswitches"]:
+            vswitch["functions"] = []
+        tenant.apply_spec()
+
+
 def test_only_a_new_generation_discards_a_map(cluster: Any, create_slice: Any) -> None:
     tenant = create_slice(make_counter("byte_counter.c"), limits=LIMITS)
     CountedTraffic(tenant).send_round()

@@ -180,7 +180,7 @@ XdpAction Invocation::run_program(const PacketView& view, uint32_t budget) {
   sandbox_.budget = budget;
   const LoadedProgram& program = *environment_->program;
   return static_cast<XdpAction>(program.machine_code != nullptr
-                                    ? program.machine_code->entry_point(&sandbox_)
+                                    ? program.machine_code->run_code(sandbox_)
                                     : bpf::interpret_code(*program.code, sandbox_));
 }
 

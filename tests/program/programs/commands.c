@@ -74,8 +74,12 @@ PROGRAM(read_environment) {
   return XDP_PASS;
 }
 
-// Answers every packet five times.
+// Answers every packet five times, except those from `passing_port`.
+const volatile __u32 passing_port = 0;
 PROGRAM(amplify_packet) {
+  if (context->ingress_ifindex == passing_port) {
+    return XDP_PASS;
+  }
   for (int index = 0; index < 4; ++index) {
     zinnia_send_packet(context->ingress_ifindex, (void*)(long)context->data,
                        context->data_end - context->data);
