@@ -75,5 +75,5 @@ in words a key that the program has just stored in smaller parts. With 1M flows 
 - Writing entries from outside. A map is either the program's or the configuration's. The ten `xdpfilt` objects of Debian's libxdp 1.3.1 link unchanged, but they count in
   the values that their loader inserts, which is a write to `entries` here.
 - An edit that replaces a frame's prefix. Backups get each resized frame whole, so an encapsulating program doubles the primary's traffic.
-- A rate limit on what a program adds. A cycle of two programs keeps packets alive, as a cycle of firewalls does, within their `program_cpu`.
+- A rate limit on packets that two programs return to each other (ISO-1852).
 - Tests for side channels, and blinding of constants in the machine code.

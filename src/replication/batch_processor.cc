@@ -197,7 +197,14 @@ inline void BatchProcessor::update_turn_budget() {
     return throttle_.get_ready_time();
   }
   guarded_time_limit_ = guarded_time_ + ProgramThrottle::kMaxBurst;
+  output_byte_limit_ = traffic_.bytes_out + 2 * kBytesPerTurn;
+  const TrafficCounts former_traffic = traffic_;
   const bool has_more_input = process_links(now);
+  const TrafficCounts traffic = traffic_ - former_traffic;
+  if (const uint64_t bits_per_s = log_.get_state().get_config().limits().bits_per_s();
+      bits_per_s != 0 && traffic.bytes_out > traffic.bytes_in) {
+    throttle_.charge_added_bytes(traffic.bytes_out - traffic.bytes_in, bits_per_s, now);
+  }
   if (context_.slice.local.activity.get_active_slice_count() > 1) {
     throttle_.charge_turn(guarded_time_ - initial_guarded_time_,
                           log_.get_state().get_config().limits().program_cpu(), now);

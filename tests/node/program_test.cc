@@ -11,11 +11,14 @@ constexpr Duration kBatchDuration = 100us;
 
 // Sends `nodes` an update that adds a program, which has a tenth of the thread and batches of one
 // packet.
-void add_program(TestFabric& fabric, const std::vector<size_t>& nodes) {
-  constexpr std::array<bpf::Instruction, 2> kPassPacket = {
-      {{bpf::kMov | bpf::kAlu64, 0, 0, 0, 2}, {bpf::kExitOpcode}}};
+void add_program(TestFabric& fabric, const std::vector<size_t>& nodes, int32_t added_bytes = 0) {
+  const std::array<bpf::Instruction, 4> instructions = {
+      {{bpf::kMov | bpf::kAlu64, 2, 0, 0, added_bytes},
+       {bpf::kCallOpcode, 0, 0, 0, static_cast<int32_t>(bpf::HelperId::kAdjustTail)},
+       {bpf::kMov | bpf::kAlu64, 0, 0, 0, 2},
+       {bpf::kExitOpcode}}};
   proto::ProgramModule module;
-  module.set_instructions(kPassPacket.data(), sizeof(kPassPacket));
+  module.set_instructions(instructions.data(), sizeof(instructions));
   proto::ControllerMessage message;
   fabric.placement.set_version(fabric.placement.version() + 1);
   *message.add_vswitches()->mutable_placement() = fabric.placement;
@@ -90,6 +93,22 @@ TEST_F(ProgramBudgetTest, ATurnEndsAfterItsBurst) {
   fabric.run_for(10ms);
   // Two batches, and the timers.
   EXPECT_LE(longest_turn, 3 * kBatchDuration);
+}
+
+// ISO-1852
+TEST(ProgramRateTest, AProgramAddsAtMostTheBitRateOfItsSlice) {
+  constexpr int32_t kAddedBytes = 8000;
+  constexpr uint64_t kBytesPerS = 1'000'000;
+  TestFabric fabric;
+  fabric.packet_interval = 2ms;
+  fabric.set_contracted_rate(8 * kBytesPerS);
+  fabric.run_for(100ms);
+  add_program(fabric, {1, 2, 3}, kAddedBytes);
+  fabric.run_for(1s);
+  const uint64_t former_count = fabric.get_statistics(kPrimary).packets_out();
+  fabric.run_for(4s);
+  EXPECT_NEAR(fabric.get_statistics(kPrimary).packets_out() - former_count,
+              4.0 * kBytesPerS / kAddedBytes, 100);
 }
 
 TEST(ProgramFailoverTest, ASuccessorRunsAProgramThatItHasOnlyFromTheLog) {

@@ -111,7 +111,7 @@ def test_two_programs_that_amplify_each_other_stop_no_move_and_no_other_tenant(
     other = create_slice(limits=LIMITS, vswitches=[
         {"name": "edge", "functions": [make_counter()], **placement}])
     tenant = create_slice(
-        limits={"program_cpu": 0.05},
+        limits={"program_cpu": 0.05, "bits_per_s": 64_000_000},
         vswitches=[{"name": name, **placement, "functions": [{"program": {
             "module": build_module("commands.c", "amplify_packet"),
             "constants": [{"name": "passing_port", "value": port}]}}]}
