@@ -203,7 +203,9 @@ Time AttachmentEgress::run_turn(Time now) {
 }
 
 bool AttachmentEgress::has_writable_packet(Time now) const {
-  if (is_blocked_ || (context_.interface.has_value() && neighbor_wait_end_.has_value()) ||
+  if (is_blocked_ ||
+      (context_.interface.has_value() &&
+       (neighbor_wait_end_.has_value() || !context_.kind->may_write_output(now))) ||
       !context_.kind->may_write_frames(now)) {
     return false;
   }
