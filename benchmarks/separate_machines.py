@@ -11,12 +11,16 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
 from typing import Any
 
 from host_layout import API_PORT, RESULTS_PORT, SIDES, HostLayout, Region
+from host_samples import SAMPLE_INTERVAL_S, parse_samples, write_samples
+from operation_table import format_table
 
 RESULTS_TIMEOUT_S = 600
+SAMPLES_TIMEOUT_S = 30
 
 
 def write_documents(path: pathlib.Path, documents: list[dict[str, Any]]) -> None:
@@ -53,6 +57,7 @@ def serve_daemons(layout: HostLayout, options: argparse.Namespace) -> int:
          "--tls-directory", issue_certificate(daemon.role, daemon.name), *daemon.options],
         directory / f"{daemon.name}.log") for daemon in layout.list_daemons(options.host)}
     print(f"started {len(children)} daemons; logs are in {directory}", flush=True)
+    threading.Thread(target=write_samples, args=(directory,), daemon=True).start()
     names_by_process_id = {child.pid: name for name, child in children.items()}
     while names_by_process_id:
         process_id, status = os.wait()
@@ -94,19 +99,24 @@ def send_results(results: bytes, host: str, checker_host: str) -> None:
             time.sleep(0.5)
 
 
-def receive_results(listener: socket.socket, hosts: set[str],
-                    directory: pathlib.Path) -> list[pathlib.Path]:
+def receive_results(listener: socket.socket, hosts: set[str], path_prefix: pathlib.Path,
+                    timeout_s: float) -> dict[str, pathlib.Path]:
+    """Returns the file of each host that has answered. Stops after `timeout_s` of silence."""
     paths: dict[str, pathlib.Path] = {}
-    listener.settimeout(RESULTS_TIMEOUT_S)
+    listener.settimeout(timeout_s)
     while len(paths) < len(hosts):
-        connection, (host, _) = listener.accept()
-        connection.settimeout(RESULTS_TIMEOUT_S)
+        try:
+            connection, (host, _) = listener.accept()
+        except TimeoutError:
+            print(f"no answer from {', '.join(sorted(hosts - paths.keys()))}", file=sys.stderr)
+            break
+        connection.settimeout(timeout_s)
         with connection, connection.makefile("rb") as source:
             if host in hosts:
-                paths[host] = directory / f"results-{host}.bin"
+                paths[host] = pathlib.Path(f"{path_prefix}-{host}.bin")
                 with paths[host].open("wb") as destination:
                     shutil.copyfileobj(source, destination)
-    return list(paths.values())
+    return paths
 
 
 def run_traffic(layout: HostLayout, options: argparse.Namespace) -> int:
@@ -125,9 +135,36 @@ def run_traffic(layout: HostLayout, options: argparse.Namespace) -> int:
     with socket.create_server((checker_host, RESULTS_PORT), backlog=len(hosts)) as listener:
         own_path = directory / f"results-{checker_host}.bin"
         own_path.write_bytes(generate_traffic(layout, options))
-        paths = receive_results(listener, hosts - {checker_host}, directory)
-    return subprocess.call(["zinnia-lab", "check", own_path, *paths,
-                            "--report", directory / "report.json"])
+        paths = receive_results(listener, hosts - {checker_host}, directory / "results",
+                                RESULTS_TIMEOUT_S)
+    complete_paths = [path for path in (own_path, *paths.values()) if path.stat().st_size > 0]
+    is_partial = len(complete_paths) < len(hosts)
+    exit_code = subprocess.call(["zinnia-lab", "check", *complete_paths,
+                                 *(["--partial"] if is_partial else []),
+                                 "--report", directory / "report.json"])
+    return 2 if is_partial else exit_code
+
+
+def print_table(layout: HostLayout, options: argparse.Namespace) -> int:
+    """The first controller host receives the samples of every host and prints the table."""
+    directory: pathlib.Path = layout.directory / options.host
+    # The last sample must follow the operation's end.
+    time.sleep(2 * SAMPLE_INTERVAL_S)
+    own_samples = (directory / "samples.jsonl").read_text()
+    if options.host != options.controller_hosts[0]:
+        send_results(own_samples.encode(), options.host, options.controller_hosts[0])
+        return 0
+    hosts = {*options.switch_hosts, *options.controller_hosts} - {options.host}
+    with socket.create_server((options.host, RESULTS_PORT), backlog=len(hosts)) as listener:
+        paths = receive_results(listener, hosts, directory / "samples", SAMPLES_TIMEOUT_S)
+    texts = {host: paths[host].read_text() if host in paths else "" for host in hosts}
+    operation = json.loads(subprocess.check_output(
+        ["zinnia", "get", "operation", options.operation_id, "-o", "json"],
+        env={**os.environ, "ZINNIA_CONFIG": str(directory / "config.yaml")}))
+    print(format_table(operation, layout.hosts_by_switch, {
+        host: parse_samples(text) for host, text in {**texts, options.host: own_samples}.items()}),
+        end="")
+    return 0
 
 
 def parse_options() -> argparse.Namespace:
@@ -156,10 +193,13 @@ def parse_options() -> argparse.Namespace:
     traffic.add_argument("--rate-factor", type=float, default=1,
                          help="multiplies each tenant's packets_per_s")
     traffic.set_defaults(command=run_traffic)
+    table = commands.add_parser("table", help="show where a finished operation's time went")
+    table.add_argument("operation_id")
+    table.set_defaults(command=print_table)
     options, other_arguments = parser.parse_known_args()
     options.switch_hosts = [host for region in options.regions for host in region.hosts]
     options.generate_options = other_arguments
-    if options.generate_options and options.command is serve_daemons:
+    if options.generate_options and options.command is not run_traffic:
         parser.error(f"unrecognized arguments: {' '.join(options.generate_options)}")
     if options.host not in options.switch_hosts + options.controller_hosts:
         parser.error(f"--host {options.host} is in neither --switch-hosts nor --controller-hosts")

@@ -46,9 +46,9 @@ absl::Status reject_overwrite(const std::string& output_path,
 absl::StatusOr<bool> check_files(const std::vector<std::string>& paths,
                                  const std::vector<NamedWindow>& windows,
                                  const std::vector<TenantWindow>& tenant_windows,
-                                 const std::string& report_path) {
+                                 const std::string& report_path, bool is_partial) {
   ZINNIA_RETURN_IF_ERROR(reject_overwrite(report_path, paths));
-  ZINNIA_ASSIGN_OR_RETURN(proto::TrafficResults results, load_result_files(paths));
+  ZINNIA_ASSIGN_OR_RETURN(proto::TrafficResults results, load_result_files(paths, is_partial));
   if (!windows.empty()) {
     ZINNIA_ASSIGN_OR_RETURN(const std::string table,
                             format_window_delays(results, windows, tenant_windows));
@@ -168,6 +168,8 @@ int run_command(int argc, char** argv) {
   CLI::App* check = app.add_subcommand("check", "Join the outputs of `generate` into a verdict");
   check->add_option("FILE", result_paths, "Outputs of both sides")->required();
   check->add_option("--report", options.report_path, "Write the measurements to this JSON file");
+  bool is_partial = false;
+  check->add_flag("--partial", is_partial, "Omit the tenants whose files lack a side");
   std::vector<NamedWindow> windows;
   check
       ->add_option("--window", windows,
@@ -196,7 +198,7 @@ int run_command(int argc, char** argv) {
   } else if (validate->parsed() || expand->parsed()) {
     passed = print_scenario(scenario_path, expand->parsed());
   } else if (check->parsed()) {
-    passed = check_files(result_paths, windows, tenant_windows, options.report_path);
+    passed = check_files(result_paths, windows, tenant_windows, options.report_path, is_partial);
   } else if (const absl::Status status = generate->parsed() ? generate_traffic(generator_options)
                                          : !up->parsed()    ? stop_background_lab()
                                          : foreground

@@ -46,8 +46,14 @@ absl::Status run_phases(traffic::Engine& engine, const GeneratorOptions& options
   ZINNIA_RETURN_IF_ERROR(engine.wait_until_connected(kConnectTime));
   if (!options.is_server) {
     ZINNIA_RETURN_IF_ERROR(sleep_until(kConnectTime));
-    ZINNIA_RETURN_IF_ERROR(engine.warm_up(idle_timeout));
-    print_progress("flows opened: {}", format_count(engine.get_progress().initial_flows));
+    // The other side of some tenants may have failed, and the rest still get a verdict.
+    if (const absl::Status status = engine.warm_up(idle_timeout); !status.ok()) {
+      if (engine.get_progress().opened_flows == 0) {
+        return status;
+      }
+      print_progress("continuing, although {}", std::string(status.message()));
+    }
+    print_progress("flows opened: {}", format_count(engine.get_progress().opened_flows));
   }
   if (engine.get_time() > traffic_start) {
     return absl::DeadlineExceededError(
@@ -92,7 +98,8 @@ absl::StatusOr<traffic::Window> make_window(const std::string& option, double be
 }
 
 // Each stream needs exactly one sender record and one receiver record.
-absl::Status validate_streams(const proto::TrafficResults& results) {
+// Returns those that do not have exactly one sender and one receiver for each stream.
+std::set<uint32_t> list_incomplete_tenants(const proto::TrafficResults& results) {
   using Stream = std::tuple<uint32_t, uint32_t, bool>;
   const auto list_streams = [](const auto& records) {
     std::multiset<Stream> streams;
@@ -103,14 +110,13 @@ absl::Status validate_streams(const proto::TrafficResults& results) {
   };
   const std::multiset<Stream> senders = list_streams(results.senders());
   const std::multiset<Stream> receivers = list_streams(results.receivers());
+  std::set<uint32_t> tenants;
   for (const Stream& stream : senders) {
     if (senders.count(stream) != 1 || receivers.count(stream) != 1) {
-      return absl::InvalidArgumentError(
-          fmt::format("tenant {} needs one file from --side clients and one from --side servers",
-                      std::get<0>(stream)));
+      tenants.insert(std::get<0>(stream));
     }
   }
-  return absl::OkStatus();
+  return tenants;
 }
 
 }  // namespace
@@ -152,7 +158,8 @@ absl::Status run_generator(const GeneratorOptions& options) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<proto::TrafficResults> load_result_files(const std::vector<std::string>& paths) {
+absl::StatusOr<proto::TrafficResults> load_result_files(const std::vector<std::string>& paths,
+                                                        bool is_partial) {
   proto::TrafficResults results;
   for (const std::string& path : paths) {
     std::ifstream input(path, std::ios::binary);
@@ -168,7 +175,25 @@ absl::StatusOr<proto::TrafficResults> load_result_files(const std::vector<std::s
     }
     results.MergeFrom(part);
   }
-  ZINNIA_RETURN_IF_ERROR(validate_streams(results));
+  const std::set<uint32_t> tenants = list_incomplete_tenants(results);
+  if (tenants.empty()) {
+    return results;
+  }
+  const auto remove_tenants = [&](auto& records) {
+    records.erase(std::remove_if(records.begin(), records.end(),
+                                 [&](const auto& record) {
+                                   return tenants.contains(record.stream().tenant());
+                                 }),
+                  records.end());
+  };
+  remove_tenants(*results.mutable_senders());
+  remove_tenants(*results.mutable_receivers());
+  if (!is_partial || results.senders().empty()) {
+    return absl::InvalidArgumentError(
+        fmt::format("tenant {} needs one file from --side clients and one from --side servers",
+                    *tenants.begin()));
+  }
+  print_progress("omitting tenants that lack a side: {}", fmt::join(tenants, ", "));
   return results;
 }
 

@@ -33,8 +33,10 @@ struct GeneratorOptions {
 // Runs one side and writes its TrafficResults to `options.output_path`.
 absl::Status run_generator(const GeneratorOptions& options);
 
-// Joins the files that run_generator() wrote.
-absl::StatusOr<proto::TrafficResults> load_result_files(const std::vector<std::string>& paths);
+// Joins the files that run_generator() wrote. A tenant that lacks a side is an error, or is omitted
+// if `is_partial`.
+absl::StatusOr<proto::TrafficResults> load_result_files(const std::vector<std::string>& paths,
+                                                        bool is_partial);
 
 proto::Report check_results(proto::TrafficResults results);
 

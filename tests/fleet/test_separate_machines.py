@@ -57,12 +57,12 @@ class Hosts:
         return subprocess.run(arguments, env=self.environment, stdout=subprocess.PIPE, text=True,
                               check=False)
 
-    def start_share(self, address, *arguments):
+    def start_share(self, address, *arguments, **options):
         return start_child([
             sys.executable, "-B", BENCHMARKS / "separate_machines.py",
             "--scenario", self.directory / "scenario.yaml", "--directory", self.directory,
             "--switch-hosts", ",".join(self.addresses[:4]), "--controller-hosts", self.addresses[4],
-            "--host", address, *arguments], env=self.environment)
+            "--host", address, *arguments], env=self.environment, **options)
 
     def run_traffic(self, addresses):
         """Returns each host's exit code."""
@@ -128,6 +128,36 @@ def test_a_generator_that_fails_before_the_checker_starts_fails_the_check(hosts)
     wait_until(lambda: log_path.exists() and "--start-time" in log_path.read_text(), "the failure")
     assert hosts.run_traffic([*hosts.addresses[:2], hosts.addresses[3]])[0] == 2
     assert failing_host.wait() == 1
+    report = json.loads((hosts.first_directory / "report.json").read_text())
+    assert 0 < report["flows"]["probed"] < 400
+    assert report["packets"]["delivered"] == report["packets"]["sent"]
+
+
+def test_the_table_of_an_operation_has_every_host(hosts):
+    result = hosts.run_program("zinnia", "drain", "s1", "-o", "json")
+    result.check_returncode()
+    operation = json.loads(result.stdout)
+    shares = [hosts.start_share(address, "table", operation["id"], stdout=subprocess.PIPE)
+              for address in hosts.addresses]
+    table = shares[-1].communicate(timeout=TIMEOUT_S)[0].decode()
+    assert [share.wait(TIMEOUT_S) for share in shares] == [0] * 5
+    rows = dict(line.strip("| ").split(" | ") for line in table.splitlines())
+    assert "5 of 5" in rows.values()
+    last_commit_s = max(move["finished_at_s"] for move in operation["moves"])
+    assert rows["Moves committed"].endswith(f" {last_commit_s - operation['created_at_s']:.2f} s")
+    assert float(rows["The busiest etcd"].split()[0]) > 0
+
+
+def test_rates_come_from_the_samples_around_an_interval(monkeypatch):
+    monkeypatch.syspath_prepend(BENCHMARKS)
+    table = importlib.import_module("operation_table")
+    samples = [{**dict.fromkeys(table.CPU_FIELDS, 0), "time": second, "steal": second ** 2,
+                "sent_bytes": 0, "processes": {"7": {
+                    "role": "switch", "user": second / 2, "system": 0, "waiting": 0,
+                    "busiest_thread": 0}}} for second in range(5)]
+    rates = table.compute_rates(samples, 1.5, 2.5)
+    assert (rates["steal"], rates["switch.user"]) == (4, 0.5)
+    assert table.compute_rates(samples, 3, 4.5) is None
 
 
 @pytest.fixture(name="host_layout")
