@@ -23,6 +23,7 @@
 #include "switch/config_compiler.h"
 #include "switch/controller_session.h"
 #include "switch/copy_thread.h"
+#include "switch/duplicate_filter.h"
 #include "switch/gateway_record.h"
 #include "switch/gateway_restart.h"
 #include "switch/message_parts.h"
@@ -175,6 +176,7 @@ class SwitchDaemon {
           ControllerSession::Handlers{
               .on_connected =
                   [this, index](ConnectionId id) {
+                    duplicates_.forget_updates();
                     packet_loop_->post_task([this, index, id] {
                       post_hello(index, id, packet_loop_->get_node().start_full_report());
                     });
@@ -198,6 +200,7 @@ class SwitchDaemon {
                       }
                       is_replaced_ = false;
                     }
+                    duplicates_.remove_duplicates(index, message);
                     for (proto::ControllerMessage& part : split_message(std::move(message))) {
                       post_message(index, id, std::move(part));
                     }
@@ -543,6 +546,7 @@ class SwitchDaemon {
   Time reconnect_deadline_ = Time::min();
   PageArena arena_;
   ConfigCompiler compiler_;
+  DuplicateFilter duplicates_;
   std::vector<std::unique_ptr<ControllerSession>> sessions_;
   uint64_t logged_send_failure_count_ = 0;
   bool has_logged_contention_ = false;
