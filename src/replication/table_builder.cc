@@ -11,6 +11,8 @@ constexpr size_t kBytesPerJob = 1024 * 1024;
 // Enough for a job that lasts until the packet thread's next poll.
 constexpr size_t kMaxQueuedChunkBytes = 256 * 1024;
 constexpr size_t kMaxQueuedBytes = 4 * kMaxQueuedChunkBytes;
+// Timers that run this late show that the packet thread itself waits for a CPU.
+constexpr Duration kMaxSchedulingDelay = 2ms;
 
 }  // namespace
 
@@ -123,7 +125,10 @@ Time TableBuilder::build_tables(Time now) {
 // A job that has started on a machine without an idle CPU can stall for seconds.
 CopyWorker* TableBuilder::find_worker() const {
   const SwitchContext& local = context_.slice.local;
-  return context_.copy_worker != nullptr && !local.scheduler.is_cpu_contended() &&
+  return context_.copy_worker != nullptr &&
+                 progress_.entry_count >= context_.copy_worker->get_min_entry_count() &&
+                 !local.scheduler.is_cpu_contended() &&
+                 local.scheduler.get_scheduling_delay() < kMaxSchedulingDelay &&
                  !is_repair(local, placement_) && context_.copy_worker->is_available()
              ? context_.copy_worker
              : nullptr;

@@ -21,6 +21,8 @@ class CopyWorker {
 
   // False while jobs would wait too long for a CPU. The packet thread then does their work.
   virtual bool is_available() const = 0;
+  // The packet thread inserts this many entries of a copy first, so a small one waits for no job.
+  virtual uint64_t get_min_entry_count() const { return 0; }
   // The packet thread destroys `job`.
   virtual void start_job(Job job) = 0;
 };

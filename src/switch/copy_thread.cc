@@ -52,7 +52,12 @@ CopyThread::~CopyThread() {
   }
 }
 
-bool CopyThread::is_available() const { return read_clock() >= backoff_end_.load(); }
+bool CopyThread::is_available() const {
+  const Time now = read_clock();
+  // A starved thread notices that only when it runs again.
+  return now >= backoff_end_.load() &&
+         (jobs_.empty() || now - jobs_.front().start_time < kMaxExcessWait);
+}
 
 void CopyThread::start_job(Job job) {
   const bool had_thread = (state_.fetch_add(kOneJob) & kHasThread) != 0;
@@ -98,7 +103,7 @@ void CopyThread::run_jobs() {
     }
     QueuedJob& job = *jobs.front();
     jobs.pop_front();
-    if (!is_stopped_ && is_available()) {
+    if (!is_stopped_ && read_clock() >= backoff_end_.load()) {
       const Time ready_time = std::max(end_time, job.start_time);
       const Duration cpu_start = read_thread_cpu_time();
       ArenaAllocator allocator(arena_, job.page_count);

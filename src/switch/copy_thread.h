@@ -33,6 +33,8 @@ class CopyThread final : public CopyWorker {
   ~CopyThread() override;
 
   bool is_available() const override;
+  // About 0.5 ms of work.
+  uint64_t get_min_entry_count() const override { return 16384; }
   void start_job(Job job) override;
   // Completes the jobs that the thread has returned.
   void collect_jobs();

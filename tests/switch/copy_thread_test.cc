@@ -38,7 +38,7 @@ class CopyThreadTest : public testing::Test {
 
 TEST_F(CopyThreadTest, BuildsSeveralLearnersBesideTheirLogs) {
   TableCopy first(pool, &*thread, 100'000);
-  TableCopy second(pool, &*thread, 30'000);
+  TableCopy second(pool, &*thread, 60'000);
   while (!first.builder->get_end_position() || !second.builder->get_end_position()) {
     first.run_step();
     second.run_step();
@@ -49,8 +49,12 @@ TEST_F(CopyThreadTest, BuildsSeveralLearnersBesideTheirLogs) {
 }
 
 TEST_F(CopyThreadTest, ShutdownDuringAJobFreesItsPages) {
-  TableCopy copy(pool, &*thread, 30'000);
-  copy.run_step();
+  TableCopy copy(pool, &*thread, 100'000);
+  while (!thread->has_thread()) {
+    collect_jobs();
+    copy.run_step();
+  }
+  EXPECT_GE(copy.builder->get_entry_count(), thread->get_min_entry_count());
   thread.reset();
 }
 
