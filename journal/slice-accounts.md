@@ -54,3 +54,15 @@ Applying a backup's log is no longer charged. No account can defer it, and the d
 | 5.6M | 218 to 352, and 132 elections | 24 to 37, and 174 elections |
 
 An earlier run at 2.8M, beside more compilers, had 115 to 243 ms with contracts, and 72 elections.
+
+The scenario itself, with its drain, once on an idle 32-core Zen 3: the ten lost nothing, with a p99 of 5.0 to 6.8 ms and a worst delay of 30 ms. One uncommitted tenant of the middle ranks had 14.7 ms.
+The drain's 180 moves took 5.7 s, and there was no election. **The target of 5 ms is missed by eight of the ten.** That site has since carried 1.8M packets/s without loss, so its 3M are less than twice its capacity.
+
+At 4.2M on the shared machine, with a load above 100, the ten had a p99 of 0.3 to 1.9 s with contracts, and 3.7 to 8.3 s without. They lost nothing, and the drain finished, after 151 and 209 elections.
+The cause of the elections was not traced. The lab calls such a run invalid, because a saturated gateway blocks the generator's other tenants.
+
+## What remains
+
+- A committed packet shares the tunnel's socket, and each poll's receiving and sending, with all others. A switch that holds only backups of committed slices keeps its long polls.
+- VXLAN attachments share a socket, and a gateway that waits for CPUs polls no port, so neither has priority at the ingress.
+- Nobody but the author has tried to break this.

@@ -1,7 +1,7 @@
 version: 1
 description: >
   The site of site-sockets.yaml. Ten tenants send the 20,000 packets/s that they have committed, and
-  110 others offer 2.8 million packets/s for 6 s, about twice what the site carries. A machine is
+  110 others offer 2.8 million packets/s for 6 s, which is more than the site carries. A machine is
   drained meanwhile. Targets: the ten lose nothing, their one_way_p99_us <= 5,000, and there is no
   election. Sized for 32 cores.
 topology:
