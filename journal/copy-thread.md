@@ -33,6 +33,9 @@ The controls, windows without a move, had 7 to 28 ms. The longest batches are th
 
 The stalls were not matched with single calls, so that they are the collapses is inferred from their times and lengths.
 
+**Writing and freeing a huge page first did not cure it.** In `peak-drain` the calls then took 3.7 ms in the median and up to 15, 16 and 42 ms, which includes their waits for a CPU. The run with 42 ms had 60 elections, and the other two none.
+Without the collapse the stalls should end, at the price of [up to 6% of the packets per core](slice-visits.md). That was not tried.
+
 ## Why the earlier thread did not pay
 
 [alternatives/copy-thread.patch](alternatives/copy-thread.patch) moved the *scan*, which is at most 20 of a copied entry's 130 ns and runs on a backup. It left the target's work in place, added a spin lock to every write of the log,
@@ -73,6 +76,26 @@ The simulator runs jobs as events, with delays up to 3 ms, and makes the worker 
 - The control thread drops an update that repeats another controller's.
 - While turns are queued, a poll runs a background task only one time in four.
 - The packet thread's task queue has no lock, which the copy thread could hold while it is preempted.
+
+## Result
+
+db6b816a with the changes above, on an idle virtual machine of 32 cores. It also has a cheaper packet path, which halved the median delay, and **no change was timed by itself**. Times are in ms.
+
+| | 9a067afe | After | Target |
+|---|---|---|---|
+| `peak-drain`: worst delay | 53, 66 | 26, 19, 23 | 10 |
+| `move_max_median` (control) | 30 (8), 37 (9) | 22 (10), 15 (5), 12 (7) | control + 1 |
+| Elections | 0, 4 | 60, 0, 0 | 0 |
+| Safe to stop after, s | 1.04, 0.90 | 1.01, 0.83, 0.83 | 0.9 |
+| `peak-crash`: longest outage | 30 | 29 | 40 |
+| `site-headroom`: worst delay in the drain; outage | | 30; 76 | 25; 60 |
+
+- **The thread is often starved even there.** At least 7 times per run of `peak-drain`, a switch's thread had waited 50 to 120 ms too long, and left the rest of its copies to the packet thread. The machine has about 8 free
+  cores, so the kernel apparently leaves the thread behind the packet thread that woke it. Keeping it off that CPU is the next thing to try.
+- In `site-headroom` the failover costs 50 ms. The 76 ms come 3 s later, during repairs that took 4.2 s on three hosts with 8 CPUs for all switches.
+- At a load average of 100, `many-slices` aborted small copies that had made no progress for 3 s, probably behind a job of a starved thread. Since then a copy's first 16,384 entries stay on the packet thread,
+  as do all while its timers run 2 ms late or a job is 50 ms old. The table precedes that change, and `many-slices` was not run again.
+- `distant-evacuation` was safe to stop after 3.9 s in one run at that load.
 
 ## In other events
 

@@ -22,7 +22,7 @@ The candidate also had [chains on one switch](chain-affinity.md). Neither build 
 | Estimate, s | 0.82 to 0.84 | 0.90 to 1.46, at 200 MB/s per switch; now 150 |
 
 **The target of 0.9 s is missed, and the largest copy is the whole drain.** It ran from the first 10 ms to the last. A switch runs two background tasks of 56 KiB per poll, so that copy needs over a thousand polls of a busy thread.
-No order of admission changes that; a copy off the packet thread would. The third run before the change was three times as fast as the others. It had 24 elections, and why it was fast is not known.
+No order of admission changes that; a copy off the packet thread would. [copy-thread.md](copy-thread.md) continues from here. The third run before the change was three times as fast as the others. It had 24 elections, and why it was fast is not known.
 **The effect on tenants' delay is unresolved**: the runs differ more than the builds do. Concurrent copies share those two tasks, so a poll does not grow with their number, but more switches copy at once.
 
 | On a shared machine, one run each unless stated | Result |
