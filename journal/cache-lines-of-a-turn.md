@@ -75,3 +75,16 @@ its median is six times as long. The largest gaps are the links and dispatch, an
 
 `throughput` saturated at 4.4M packets/s on that machine, as an earlier release did at 4.5M on another. **Its target of 6M is missed.** Of the 225 ns per packet, the two lookups wait 48 and the functions compute about 64.
 Lookups and computation alternate in chunks of 128 packets, so overlapping them could give at most 5.6M. `flow-setup` had a p99 of 4.1 ms at 1.5M new flows/s. At its target of 2M it lost nothing in 5 s, but with a p99 of 73 ms.
+
+`hot-firewall` ran once there, with 10 moves 2.5 s apart after 14 s of warm-up. It lost nothing. Times are in ms.
+
+| Figure | Measured | Control | Target |
+|---|---|---|---|
+| Added delay of the median move | 2.15 | 0.45 | Control + 0.2, **missed** |
+| Of the worst move | 3.44 | 0.72 | Control + 2, **missed** |
+| Bystanders' p99 | 0.37 | 0.26 | Control + 0.5 |
+| Steady median and p99 | 0.18, 0.38 | | A p99 of 1 |
+| A move | 533 | | 500, **missed** |
+
+Release 0.3.0 had 1.2 to 2.3 for the median move, so the new path did not change it. **Its cause is not established.** A handoff added 0.3 to 0.45 ms in earlier traces, and adds two hops in virtual time.
+So most of the 1.7 ms probably lies elsewhere in a move, and the handoff was left as it is. The next step is a trace of late commits and long batches over a whole move.
