@@ -198,6 +198,13 @@ def silence_gateway(audit: Audit, _host: str) -> None:
         time.sleep(audit.random.uniform(0, 0.5))
 
 
+def pause_gateway(audit: Audit, _host: str) -> None:
+    """Exempts no loss, because a standby waits 3 s for a paused process."""
+    gateway = audit.random.choice(audit.cluster.gateways)
+    with pause_machines(audit, gateway):
+        time.sleep(audit.random.uniform(0.4, 2.2))
+
+
 def partition_fixed_gateway(audit: Audit, _host: str) -> None:
     """Exempts no loss, so no attachment may have a second gateway."""
     gateway = audit.random.choice(audit.cluster.gateways)

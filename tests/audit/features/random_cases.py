@@ -104,6 +104,14 @@ def audit_standbys(audit: Audit, duration_s: float) -> None:
 
 
 @register_case(ONE_SITE)
+def audit_gateway_pauses(audit: Audit, duration_s: float) -> None:
+    audit.start_tenants(build_tenant(0, "ga1 ga2 ga3", "ga2 ga3 ga1", "ga3 ga1 ga2"),
+                        build_tenant(1, "ga1 ga2", "ga1 ga2", settings=ONE_BACKUP))
+    run_rounds(audit, duration_s, [build_attachment_move, build_gateway_drain, build_move],
+               [faults.pause_gateway], updates=(None, updates.change_rules))
+
+
+@register_case(ONE_SITE)
 def audit_rings(audit: Audit, duration_s: float) -> None:
     audit.start_tenants(
         build_tenant(0, "ga1 ga2 ga3", "ga2 ga3 ga1", has_rings=True),
