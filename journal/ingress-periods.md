@@ -35,7 +35,7 @@ An idle 32-core Zen 3 virtual machine, `W` = 8 ms and a tick of 300 us. **Each i
 | `site-capacity`, twice | 3.6; 66 and 4.0; 294 | 91 to 98 | 63 to 88 |
 | `thin-slices` | 3.2; 16.5 | 50 to 56 | 95 |
 
-Gateways with rings have room at 2.8M. No fixed `W` serves all loads, since the hosts need fewer records as their packets grow.
+Gateways with rings have room at 2.8M. No fixed `W` serves all loads, since the hosts need fewer records as their packets grow, so it now [follows their load](batch-feedback.md). `site-capacity` has not been measured with that.
 
 ## What a ring costs
 

@@ -110,4 +110,5 @@ ports were spread over more threads. The limit that the site's targets derive fr
 **This makes the socket scenarios lighter for gateways, and adds up to 250 us to their measured delay.** On a busy machine, the kernel's share of a gateway of `site-capacity` fell from 78% to 70%, in one run each.
 
 At full size the generators took 80 cores at every rate, because each thread spun or woke every 250 us. An unpinned thread that waits for a CPU for a quarter of the time now stops spinning,
-doubles its rounds up to 2 ms, and reads once per round. A pinned thread is unchanged. The full size was not measured again.
+doubles its rounds up to 2 ms, and reads once per round. A pinned thread is unchanged. On 32 cores with a load of 80, the unpinned generator of `site-sockets` at 600,000 packets/s
+took 0.61 and 0.80 cores, against 1.29 and 0.83 before both changes. The full size was not measured again.
