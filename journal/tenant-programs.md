@@ -70,6 +70,17 @@ An independent reading of the code generator, the validator and the helpers foun
 That is 2.5 to 3.4 times the meter, against an aim of 2.5. With 1,024 flows, `Transaction::open_entry` takes as long as the program's own code, probably because it reads
 in words a key that the program has just stored in smaller parts. With 1M flows the prefetch pass runs that code a second time.
 
+## Runs
+
+All were on a 32-core machine with a load of 60 to 120, so they show correctness, and nothing about the aims for delay and the lossless rate.
+
+| Run | Result |
+|---|---|
+| `hot-program.yaml` at 400,000 packets/s, with 5 moves and 2 machine losses | 8,565,394 packets without a loss; 651,072 entries, all exact |
+| `program-isolation.yaml` | 1,745,382 packets without a loss, beside 4.2 million traps |
+| `dnsperf` through a move, a failover, a replacement and a split | 1,025 answers in 10 s, for 100 per second and a burst of 20 |
+| libFuzzer with both sanitizers, 4 minutes each | 4.5 million instruction sequences and 263,000 object files, without a finding. Clang's function sanitizer first crashed by reading before the entry point. |
+
 ## Not built
 
 - Writing entries from outside. A map is either the program's or the configuration's. The ten `xdpfilt` objects of Debian's libxdp 1.3.1 link unchanged, but they count in
