@@ -51,6 +51,9 @@ The primary then orders no takeover, and announces a move, so that the other que
 | No limit | A hung process would stop an idle tenant for good. |
 | More than 1.5 s for a floating address | The kernel removes it 1.75 to 2 s after the pause began. |
 
+**What failed (GW-1853).** The first version ended the wait as soon as a standby heard the gateway. The takeover's delay had long passed, so a primary that heard it later replaced it, with all packets of the pause.
+A model tester saw that in 4 of 42 pauses. A standby now reports the pause for 500 ms longer. `AResumedProcessThatTheStandbyHearsFirstIsNotReplaced` fails without that.
+
 **Cost.** A process that hangs, or a partition that passes TCP but no UDP, is replaced after 3 s instead of 350 ms. If a floating address's ingress overflows the paused gateway's socket while no other queue fills, the wait loses more than a takeover would (inferred).
 
 **What remains.** A paused machine, and a pause during a restart in place, when nothing listens. Stream clients could repeat what a gateway held, with sequence numbers; that was not built.

@@ -178,10 +178,10 @@ void Cluster::configure_nodes() {
     }
     const std::string address = addresses_->allocate_address();
     if (!node.is_controller) {
-      append_arguments(
-          node.options,
-          {"--data-directory", runtime_directory_->get_path() / "gateways", "--listen", address,
-           "--advertise", route_address(Service::kTunnel, nullptr, spec, address)});
+      append_arguments(node.options, {"--listen", address, "--advertise",
+                                      route_address(Service::kTunnel, nullptr, spec, address)});
+      node.options.environment.push_back("ZINNIA_GATEWAY_DATA_DIRECTORY=" +
+                                         (runtime_directory_->get_path() / "gateways").string());
       continue;
     }
     node.api_endpoint = addresses_->allocate_address();

@@ -77,7 +77,9 @@ void define_options(CLI::App& app, SwitchOptions& options) {
   app.add_option("--data-directory", options.data_directory,
                  "Where a gateway records its addresses, as evidence against an outdated store; "
                  "created if missing")
-      ->type_name("PATH");
+      ->type_name("PATH")
+      // A rollback in place passes the command line to release 0.3.1, which refuses the option.
+      ->envname("ZINNIA_GATEWAY_DATA_DIRECTORY");
   add_integer_option(app, "--mtu", options.mtu, kMinPathMtu, 65000,
                      "Largest IP packet that path MTU discovery tries");
   constexpr int kMaxDscp = 63;

@@ -15,10 +15,13 @@ class PeerPauseMonitor {
 
   // To be called at least every kMaxRetryInterval while `gateway` is suspected.
   void probe_gateway(Address gateway, Time now);
-  // False once the pause has lasted too long to wait for.
+  // False once the pause has lasted too long to wait for. It stays true for a while after the
+  // gateway has resumed, because other switches may hear it later.
   bool is_paused(Address gateway, bool has_floating_address, Time now) const;
 
  private:
+  bool is_only_kernel_answering(Time now) const;
+
   const SliceContext& slice_;
   PortHost& host_;
   Address gateway_;
@@ -26,6 +29,8 @@ class PeerPauseMonitor {
   Time first_probe_time_{};
   Time last_probe_time_{};
   Time answer_time_ = Time::min();
+  // Of the last probe that found `gateway_` paused.
+  Time paused_time_ = Time::min();
 };
 
 }  // namespace zinnia

@@ -502,6 +502,18 @@ TEST_P(Gateway, AStoppedProcessLosesNothing) {
   EXPECT_EQ(scenario.get_counter("gateway_takeovers"), 0);
 }
 
+// GW-1853
+TEST_P(Gateway, AResumedProcessThatTheStandbyHearsFirstIsNotReplaced) {
+  GatewayScenario scenario(GetParam());
+  SimulatedSwitch& gateway = scenario.get_switch(0);
+  scenario.start_fault(create_process_stop(gateway), 1s);
+  scenario.run_slowly_for(990ms);
+  scenario.cut_paths({&gateway}, scenario.list_hosts({0, 1, 2}), 120ms);
+  scenario.run_for(1s);
+  scenario.expect_no_loss(1500ms);
+  EXPECT_EQ(scenario.get_counter("gateway_takeovers"), 0);
+}
+
 // GW-14
 TEST_P(Gateway, AStopOfEitherProcessInAMoveLosesNothing) {
   for (const size_t index : {0, 1}) {
