@@ -87,4 +87,12 @@ Lookups and computation alternate in chunks of 128 packets, so overlapping them 
 | A move | 533 | | 500, **missed** |
 
 Release 0.3.0 had 1.2 to 2.3 for the median move, so the new path did not change it. **Its cause is not established.** A handoff added 0.3 to 0.45 ms in earlier traces, and adds two hops in virtual time.
-So most of the 1.7 ms probably lies elsewhere in a move, and the handoff was left as it is. The next step is a trace of late commits and long batches over a whole move.
+A trace of eight moves on a shared Zen 5, whose median move added 1.86 ms, had these times in us after the handoff's record:
+
+| Step | Four of the moves | Earlier trace, on Zen 4 |
+|---|---|---|
+| The first backup has applied it | 58 to 70 | 60 |
+| The target starts its term; has built it | 115 to 145; 164 to 191 | 120; 151 |
+| The term's first commit, in all eight | 312 to 538 | 235 |
+
+So most of the delay lies outside the handoff, which was left as it is. Commits of 1 to 2 ms occurred during the copies, but as often just before them, so that machine was too noisy. The next step is the same trace on an idle one, of late commits and long batches over a whole move.
