@@ -93,8 +93,9 @@ db6b816a with the changes above, on an idle virtual machine of 32 cores. It also
 - **The thread is often starved even there.** At least 7 times per run of `peak-drain`, a switch's thread had waited 50 to 120 ms too long, and left the rest of its copies to the packet thread. The machine has about 8 free
   cores, so the kernel apparently leaves the thread behind the packet thread that woke it. Keeping it off that CPU is the next thing to try.
 - In `site-headroom` the failover costs 50 ms. The 76 ms come 3 s later, during repairs that took 4.2 s on three hosts with 8 CPUs for all switches.
-- At a load average of 100, `many-slices` aborted small copies that had made no progress for 3 s, probably behind a job of a starved thread. Since then a copy's first 16,384 entries stay on the packet thread,
-  as do all while its timers run 2 ms late or a job is 50 ms old. The table precedes that change, and `many-slices` was not run again.
+- At a load average of 100, `many-slices` aborted small copies that had made no progress for 3 s, and a job of a starved thread was the guess. Since then a copy's first 16,384 entries stay on the packet thread,
+  as do all while its timers run 2 ms late or a job is 50 ms old. The table precedes that change. **The guess was wrong:** without any job, a run at a load average of 66 still aborted 26 copies,
+  and its drain took 45 s (MOV-1792). With 700 slices, two simultaneous runs took 2.5 s with the yielding of background tasks and 2.3 s without, and aborted none.
 - `distant-evacuation` was safe to stop after 3.9 s in one run at that load.
 
 ## In other events
