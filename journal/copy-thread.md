@@ -96,7 +96,7 @@ db6b816a with the changes above, on an idle virtual machine of 32 cores. It also
 - At a load average of 100, `many-slices` aborted small copies that had made no progress for 3 s, and a job of a starved thread was the guess. Since then a copy's first 16,384 entries stay on the packet thread,
   as do all while its timers run 2 ms late or a job is 50 ms old. The table precedes that change. **The guess was wrong:** without any job, a run at a load average of 66 still aborted 26 copies,
   and its drain took 45 s (MOV-1792). With 700 slices, two simultaneous runs took 2.5 s with the yielding of background tasks and 2.3 s without, and aborted none.
-- `distant-evacuation` was safe to stop after 3.9 s in one run at that load.
+- In one run each on a shared machine, `distant-evacuation` was safe to stop after 3.9 s at a load average of 96, and `many-slices` after 6.3 s (target 3) at one of 17, with no copy aborted as slow.
 
 ## In other events
 
