@@ -1,5 +1,7 @@
 """After a NAT or a load balancer has ended, a reply reaches the subscriber who asked, or nobody."""
 
+import os
+import signal
 from collections.abc import Callable
 
 import pytest
@@ -15,8 +17,13 @@ SERVICE = "192.0.2.100"
 
 def restart_all_replicas(tenant: Slice) -> None:
     view = tenant.get_vswitch()
-    arguments = {name: tenant.cluster.kill_switch(name)
-                 for name in [view["primary"], *view["backups"]]}
+    names = [view["primary"], *view["backups"]]
+    # Between two kills, a repair could copy the state to another switch.
+    restarted = tenant.cluster.restarted_switches
+    for process_id in [restarted[name].pid if name in restarted
+                       else tenant.cluster.find_process(name)[0] for name in names]:
+        os.kill(process_id, signal.SIGSTOP)
+    arguments = {name: tenant.cluster.kill_switch(name) for name in names}
     for name, command_line in arguments.items():
         tenant.cluster.launch_switch(name, command_line)
     wait_until(lambda: tenant.get_vswitch()["state_lost_at_s"] != view["state_lost_at_s"],
