@@ -25,7 +25,8 @@ In virtual time (`path_benchmark --benchmark_filter=committed`), 65 Mbit/s over 
 The last row was measured with the first rule for a suspension, below.
 
 On an idle 32-core machine, three runs of `committed-rate.yaml` on 8 cores lost nothing and committed the move. **The delay targets are missed:** the p99 was 302 to 352 ms instead of 30, and the worst delay 352 to 533 ms instead of 100.
-Each run had 5 to 7 elections, which were not traced.
+Each run had 5 to 7 elections, which were not traced (MOV-1793).
+One run of commit f60fb954 with all 32 cores agreed: no loss, a committed move, a p99 of 302 ms, a worst delay of 395 ms and 7 elections. The three neighbors, which overload the link, waited for up to 17 to 22 s.
 
 ## What remains: neighbors must yield (MOV-1780)
 

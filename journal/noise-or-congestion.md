@@ -71,7 +71,7 @@ Four senders' median queue with a drift fell from 108 to 237 ms to between 54 an
 | At most 50 ms of inferred noise | Their median p99 was 1.8 s instead of 0.4. |
 | Keeping inferred noise while the demand is met | A wrong inference kept one sender's advantage for good. |
 
-**Open.** Ramps of 0.5 ms per ms still wait up to 1.2 s, as before. On real processes, one run of `varying-delay.yaml` with the fourth row's rules lost nothing, with a worst delay of 247 ms. The chosen rules have no such run yet.
+**Open.** Ramps of 0.5 ms per ms still wait up to 1.2 s, as before. On real processes, one run of `varying-delay.yaml` with the fourth row's rules lost nothing, with a worst delay of 247 ms. The chosen rules [lost nothing in six runs](#real-processes).
 
 ## Growth
 
@@ -110,7 +110,15 @@ No parity code was built. As an ideal model at 1% of independent loss, one parit
 
 ## Real processes
 
-One run each, on 32 shared cores at a load average of about 50, with all of the release's changes. **They precede [the rules for steps](#steps-of-the-delay), and `varying-delay` lost packets again on idle cores.** Times are in ms.
+Commit 47d15c1b, which has the rules for steps, ran on an idle 32-core machine, four scenarios at a time on 8 cores each. **No run lost a packet**, where 6 of 9 runs of `varying-delay` did before those rules. Times are in ms.
+
+| Scenario | The tenant's p99 | Worst delay | Targets | Result |
+|---|---|---|---|---|
+| `varying-delay` | 185, 201, 201, 201, 189, 189 | 244, 268, 250, 253, 263, 258 | 400, 500 | Met |
+| `stalled-gateway` | 206, 201, 227 | 253, 261, 289 | 300, 500 | Met |
+| `lossy-long-path` | | 646, 493, 658 | Worst delay 650 | Missed in one run |
+
+The earlier figures are of one run each, on 32 shared cores at a load average of about 50, with all of the release's changes. **They precede [the rules for steps](#steps-of-the-delay), and `varying-delay` lost packets again on idle cores.** Times are in ms.
 
 | Scenario | 0.3.1, on idle cores | After | Target |
 |---|---|---|---|

@@ -48,6 +48,26 @@ The last two stages are mostly costs per batch and per record, which shrink with
 
 Not built: encrypting from the output queue into the datagram. It would save one of the hosts' five copies, about 2% (estimated), and needs a cipher that gathers. Segmentation offload in both directions and huge pages were in use already.
 
+## Searches and repeated runs
+
+One search each with commit f60fb954, on an idle 32-core machine. A timeout of 200 s interrupted the seventh trial of both. The generator writes each socket at most every 250 us, which lightens `site-sockets` against earlier figures.
+
+| Packets/s | Rings | Sockets |
+|---|---|---|
+| 200,000; 1M; 1.50M; 1.83M | Lossless | Lossless |
+| 2.02M | **Lossless** | **Lossless** |
+| 2.24M | Fails with a p99 of 11.3 ms | Fails with a p99 of 24.6 ms |
+
+**The search did not confirm the 2.4M of rings above**, which was one trial on another machine. The virtual CPUs waited 1 s for their host during the search of rings, and 14 s during that of sockets.
+
+Two scenarios that 0.3.0 overloaded, with a p99 of 6,040 and 7,785 ms, now lose nothing and have no such backlog, but miss their targets (MOV-420). Times are in ms.
+
+| Scenario | Commit | Steady p99 | Target | Worst delay |
+|---|---|---|---|---|
+| `site-capacity` | 47d15c1b | 44.0, 5.9, 11.8 | 10 | 322, 86, 94 |
+| `thin-slices` | 47d15c1b | 18.9 | 5 | 29 |
+| `thin-slices` | f60fb954 | 31.5, with a median of 3.9 | 5 | 74 |
+
 The sections below describe the first two periods of this work.
 
 ## The measure

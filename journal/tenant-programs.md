@@ -81,6 +81,9 @@ All were on a 32-core machine with a load of 60 to 120, so they show correctness
 | `dnsperf` through a move, a failover, a replacement and a split | 1,025 answers in 10 s, for 100 per second and a burst of 20 |
 | libFuzzer with both sanitizers, 4 minutes each | 4.5 million instruction sequences and 263,000 object files, without a finding. Clang's function sanitizer first crashed by reading before the entry point. |
 
+On an idle 32-core machine, one run of `program-isolation.yaml` with commit 47d15c1b lost nothing. The bystanders' p99 was 2.2 ms, and their worst delay 13 ms. There was no run without the faulty programs, so the rise is unknown.
+`hot-program.yaml` did not finish there within a timeout of 200 s, and is not measured.
+
 ## Not built
 
 - Writing entries from outside. A map is either the program's or the configuration's. The ten `xdpfilt` objects of Debian's libxdp 1.3.1 link unchanged, but they count in

@@ -104,3 +104,14 @@ Full-size frames through a router still leave singly on such a kernel, which inc
 | Ratio; the target is 3 | 4.6 | | 3.3 |
 
 On a busy machine with Linux 7.3, and so with aggregates, they were 0.74 and 6.4 Gbit/s, and 0.29 and 0.66 Mpps.
+
+## One lane in 0.4.0
+
+One run of `benchmarks/vxlan_router.py zinnia` for each commit, on idle 32-core machines, without a run of Linux beside it. **Both miss the aims of 2.6 Gbit/s and of a ping of 5 ms.**
+
+| Commit | TCP, Gbit/s | Median ping beside it, ms | 64-byte frames, Mpps | Behind 200 Mbit/s: goodput, Mbit/s; ping, ms |
+|---|---|---|---|---|
+| 47d15c1b | 2.37 | 49 | | |
+| f60fb954 | 2.30 | 44.7 | 0.33 | 184.2; 8.41 |
+
+[Commit db10b369](#commit-db10b369) had 2.35 to 2.85 Gbit/s and 10.5 to 44.9 ms, on another machine.

@@ -12,7 +12,8 @@
 
 [noise-or-congestion.md](../noise-or-congestion.md) has the options, the figures and the costs.
 
-**Open.** A fast gradual rise of the delay still throttles a sender without a committed rate. Repeated runs of the scenario on idle cores have not confirmed the fix yet.
+**Open.** A fast gradual rise of the delay still throttles a sender without a committed rate.
+The scenario itself is fixed: [six runs on idle cores](../noise-or-congestion.md#real-processes) lost nothing, with a p99 of 185 to 201 ms and a worst delay of 244 to 268 ms.
 
 **Tests.** `NoisyPath.*`, `FullLink.KeepsAShortQueueInADeepBuffer` and `ReplayWindow.AdaptsToDeepReorderingAndAcceptsNoNonceTwice`.
 

@@ -18,3 +18,4 @@ Two still did when every gap counted, because an overloaded link loses datagrams
 At 250 ms and 1%, the first attempt cut the losses from 22,164 to 3,091. Those were the same at every loss ratio, so they belong to the slow start of the path (MOV-1600).
 
 **On real processes.** In one run of the scenario on a busy machine, nothing was lost. The worst delay was 656 ms, against a target of 650, and the p99 495 ms. A third copy of each repair would presumably meet it.
+Three runs of commit 47d15c1b on 8 idle cores each lost nothing, with worst delays of 646, 493 and 658 ms, so one missed the target.
