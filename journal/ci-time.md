@@ -39,5 +39,5 @@ Single runs on a 32-core Zen 5 virtual machine.
 ## Open
 
 - `control.proto` is not divided, so an edit of it still rebuilds most units.
-- The pool takes over 15 minutes, so the warm aim is missed. The simulator's sweeps under ASan need two cores' slots at once, get them only when
-  nothing smaller is left, and then form a tail of several minutes.
+- The pool takes over 15 minutes, so the warm aim is missed. The simulator's sweeps need several slots at once, and used to form a tail of about four minutes.
+  They now start first, which has not been timed on an idle machine. The simulator under ASan is 8,700 of the pool's 20,500 test seconds.

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/address.h"
 #include "base/bytes.h"
 #include "base/protocol.h"
 #include "base/saved_state.h"
